@@ -54,6 +54,16 @@ await idle; cat later`)
 	assert.Equal(t, "/input /data\n", c.stdout)
 }
 
+func TestACommandThatNamesSbatchByItsPathIsRefused(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\necho $1 >>later' >next
+echo 'for line in /usr/bin/sbatch "srun -N1 /usr/bin/sbatch" "srun -N1 {treecache-exec} /usr/bin/sbatch" "srun -N1 sbatch"; do
+	treecache run -q -- $line -Q -o /dev/null next {treecache}/input || echo refused
+done' >job
+batch -N1 --exclusive --wrap 'sh job'; cat later`)
+	assert.Equal(t, "refused\nrefused\nrefused\n/input\n", c.stdout)
+	assert.Equal(t, 3, strings.Count(c.stderr, "write plain sbatch"), c.stderr)
+}
+
 func TestAJobThatARankSubmitsHasRealPathsInItsVariables(t *testing.T) {
 	c := inCentre(t, `printf '#!/bin/sh\necho $DATA $PATH >>later' >next
 echo 'echo /data $PATH >plain; export DATA={treecache}/data

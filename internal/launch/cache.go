@@ -197,6 +197,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	}
 	line, err := cmdline.Parse(command)
 	workDir, mark := c.cachedWorkDir(line), slices.Index(command, ExecMark)
+	if err := c.checkSubmitters(command, append([]int{0, mark + 1}, line.Programs...)...); err != nil {
+		return nil, err
+	}
 	if line.Srun && workDir != "" && !wrapsFirst(line, err, mark) {
 		return nil, fmt.Errorf("Slurm cannot enter %q, and would start this step in /tmp; start it in a real directory, or have srun run the program directly", workDir) //nolint:staticcheck // a name
 	}

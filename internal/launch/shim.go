@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +23,16 @@ var launchers = cmdline.Launchers()
 // submitters have shims too, since they hand the environment to a later job, which must
 // not look for programs in this one's directories. Anybody can make those again.
 var submitters = []string{"sbatch", "salloc", "qsub"}
+
+// checkSubmitters refuses a command that names a submitter by its path at one of those places, and so passes its shim.
+func (c Cache) checkSubmitters(command []string, places ...int) error {
+	for i, word := range command {
+		if name := filepath.Base(word); slices.Contains(places, i) && name != word && slices.Contains(submitters, name) && !c.onSite() {
+			return fmt.Errorf("%q would give its job paths under a prefix that ends with this launch; write plain %s", word, name)
+		}
+	}
+	return nil
+}
 
 func (c Cache) shims() string { return filepath.Join(c.launcherDir(), "bin") }
 

@@ -128,7 +128,7 @@ func Become(args, environ []string) error {
 	if err != nil {
 		return err
 	}
-	if environ, err = withHostShims(prefix, environ); err != nil {
+	if environ, err = withHostShims(prefix, args[0], environ); err != nil {
 		return err
 	}
 	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing

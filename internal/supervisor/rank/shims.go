@@ -26,8 +26,9 @@ func withShims(setting, shims string, environ []string) string {
 var notUsers = regexp.MustCompile(`^(TREECACHE_|SLURM_|OMPI_|PRTE_|PMIX_|(_|OLDPWD)=)`)
 
 // withHostShims puts job.HostShims on the PATH of a rank that has no script's shims. It does so only if they wrap its workers,
-// or if a job that the rank submits would inherit the prefix in one of the user's variables, PWD among them.
-func withHostShims(prefix string, environ []string) ([]string, error) {
+// or if a job that the rank submits would inherit the prefix in one of the user's variables, PWD among them,
+// or if its program is the submitter itself.
+func withHostShims(prefix, program string, environ []string) ([]string, error) {
 	dir, at := job.Getenv(environ, job.DirVariable), slices.IndexFunc(environ, named("PATH"))
 	dirs := slices.DeleteFunc(strings.Split(job.Getenv(environ, "PATH"), ":"), func(d string) bool {
 		return strings.HasSuffix(d, dir+job.HostShims) // an outer rank's, which may be on another host
@@ -39,7 +40,8 @@ func withHostShims(prefix string, environ []string) ([]string, error) {
 	if prefix == job.SitePrefix { // which a later job may be meant to use
 		passesPrefix = job.Getenv(environ, job.MovedVariable) != ""
 	}
-	needed := job.WrapsWorkers(dir) || passesPrefix && unix.Access(dir+job.HostShims, unix.F_OK) == nil
+	submits := passesPrefix || slices.Contains(job.Submitters(), program)
+	needed := job.WrapsWorkers(dir) || submits && unix.Access(dir+job.HostShims, unix.F_OK) == nil
 	if !needed || owned.Private(dir) != nil { // the variable may be left from another job
 		return environ, nil
 	}

@@ -10,5 +10,5 @@ work=$(mktemp -d) || exit 2
 trap 'rm -rf "$work"' EXIT
 install -D "${TREECACHE:?}" "$work/bin/treecache" || exit 2
 srun=/usr/bin/srun; [[ $CONTROL ]] && srun=srun
-timeout 170 testbed/slurm/cluster 2 "$work" as-user salloc -Q -N2 -c2 treecache run -q -- sh -c "timeout 20 $srun hostname" </dev/null
+timeout 170 testbed/slurm/cluster 2 "$work" as-user sbatch -Q --wait -N2 -c2 -o out --wrap "treecache run -q -- sh -c 'timeout 20 $srun hostname'" </dev/null
 case $? in 0) exit 0 ;; 124) echo "the ranks never started"; exit 1 ;; *) exit 2 ;; esac
