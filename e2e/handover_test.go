@@ -184,7 +184,7 @@ treecache run -q -- srun echo second || echo refused
 treecache stop || echo failed
 treecache run -q -- srun echo new
 JOB
-as-user salloc -Q --exclusive -N1 bash -e job; await idle; await clean`)
+on n1 as-user salloc -Q --exclusive -w n1 bash -e job; await idle; await clean`)
 			assert.Equal(t, "refused\nfailed\nnew\n", c.stdout)
 		})
 	}
