@@ -47,6 +47,15 @@ func TestAReaderIsKilledForAnErrorThatNoRunWillReport(t *testing.T) {
 	assertFailed(t, r, top+"/deep/data")
 }
 
+func TestARunReportsTheErrorOfAChildThatHasAnEnvironmentOfItsOwn(t *testing.T) {
+	t.Parallel()
+	top := writeTree(t, map[string]int{"deep/data": 1})
+	r := startProgram(t, "sh", "-c", `eval "$($0 start -q --tmp-dir $1)"; echo >>$2/deep/data
+		$0 run -- sh -c 'env -i cat $0; echo child $?' $TREECACHE_PREFIX$2/deep/data; echo run $?; $0 stop`, treecachePath, t.TempDir(), top).wait(t)
+	assert.Equal(t, "child 1\nrun 1\n", r.stdout)
+	assertFailed(t, r, top+"/deep/data")
+}
+
 func TestABatchJobEndsForAnErrorInARankThatHasOutlivedItsRun(t *testing.T) {
 	c := inCentre(t, swallowing+`batch -N2 <<'JOB'
 `+jobHelpers+`treecache run -q -- bash -c '{ srun -N1 -w n2 bash -c "touch up; await test -e go; swallow"; touch ended; } & await test -e up'

@@ -68,6 +68,10 @@ func (g *guard) failed(q question, err error, due time.Time) {
 	// Any reader may be the job's: nothing marks a worker that came by ssh, or a script that gained the prefix by eval.
 	why := fmt.Errorf("a rank could not read %q: %w", file, err)
 	g.Ranks.fail(why)
+	if own.Runs == "" { // a child with an environment of its own is still its rank's
+		rank, _ := g.Ranks.enrolmentOf(g.Ranks.rankOf(q.caller.process()))
+		own.Runs = rank.Runs
+	}
 	if o := g.Ranks.Oversight; o != nil && !o.isReported(own.Runs, why, time.Until(due)) {
 		g.halt(q, why)
 	}
