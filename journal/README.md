@@ -314,6 +314,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [launching](launching.md) | How do the program and the key reach every node? | sending each node the job's description by itself; `--bcast`; the program sent to each host |
 | [start-at-scale](start-at-scale.md) | What does a start cost at 9,600 nodes? | the broadcast of the description |
 | [own-cache](own-cache.md) | How does a job get exactly one cache, with no command and no step? | a connection to each host; turns to ask |
+| [site-prefixes](site-prefixes.md) | Where is the prefix of a launch that cannot have `/treecache`? | a prolog that cleared away only other users' directories |
 | [centre-runs](centre-runs.md) | How does a `run` take a centre's prefix, and give it back? | having no shim at all; each host's own timer |
 | [giving-back](giving-back.md) | How do all hosts give a centre's prefix back together? | |
 | [holder](holder.md) | How does root's part keep its rule when something dies? | counting every request as the job's |

@@ -187,12 +187,12 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`check4-status-timeout-fails-job`](check4-status-timeout-fails-job.md) | With one idle host cut off and another without its cache, a right job failed at random |
 | fixed | [`check4-late-host-used-later`](check4-late-host-used-later.md) | A late host was forgiven if a later worker used it, though an earlier one had found no input |
 | fixed | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
-| open | [`sbatch-by-path-passes-prefix`](sbatch-by-path-passes-prefix.md) | A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix |
+| limit | [`sbatch-by-path-passes-prefix`](sbatch-by-path-passes-prefix.md) | A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix |
 | fixed | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
 | open | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
 | fixed | [`clients4-tcsh-strips-mark`](clients4-tcsh-strips-mark.md) | In a csh script, `{treecache}/path` lost its braces, and ranks found no input |
 | fixed | [`clients4-submit-from-prefix-directory`](clients4-submit-from-prefix-directory.md) | A job that was submitted from a directory under the prefix started in `/tmp` |
-| open | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
+| limit | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
 | fixed | [`clients4-suffixed-launcher-in-script`](clients4-suffixed-launcher-in-script.md) | A script's `mpirun.openmpi` was not wrapped |
 | refused | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
 | fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
@@ -243,7 +243,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
 | fixed | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
-| open | [`script-behind-env-loses-its-name`](script-behind-env-loses-its-name.md) | Behind `env` or `timeout`, a cached script still runs under the name `python` |
+| limit | [`script-behind-env-loses-its-name`](script-behind-env-loses-its-name.md) | Behind `env` or `timeout`, a cached script still runs under the name `python` |
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 | fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
@@ -333,7 +333,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
 | fixed | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
-| open | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
+| limit | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -439,7 +439,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
 | open | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
 | fixed | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
-| open | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
+| limit | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
 | open | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
 | limit | [`userns`](userns.md) | With `--in-place`, `chgrp` fails, and a copy can silently open to another group |
 | limit | [`console-script-sees-unnoticed-edit`](console-script-sees-unnoticed-edit.md) | Where only the prefix serves an environment's snapshot, a rank's child runs code that was edited after the save |
@@ -818,11 +818,11 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | After `start`, a script's `run` on another node missed a mount that was lost under its rank on a third |
 | fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
 | refused | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
-| open | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
+| limit | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
 | limit | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
 | refused | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
-| open | `step-zero-misses-signal` | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
+| limit | [`step-zero-misses-signal`](step-zero-misses-signal.md) | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
 | open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages |
 | fixed | [`chmod-above-snapshot-fails-job`](chmod-above-snapshot-fails-job.md) | On FUSE, a `chmod` above a snapshot's file failed the jobs that read it |
 | fixed | [`copied-results-look-like-a-move`](copied-results-look-like-a-move.md) | On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE` |
@@ -896,7 +896,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`variable-on-stalled-storage-hangs-snapshot`](variable-on-stalled-storage-hangs-snapshot.md) | Since 1afbab37, a launch from a snapshot by the prefix hangs if any variable names a path on other, stalled storage |
 | fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |
 | open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
-| open | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |
+| limit | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |
 | refused | [`bare-argument-skips-snapshot`](bare-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `data` reads live storage, and the job exits 0 |
 | open | [`busy-fuse-storage-slows-preload`](busy-fuse-storage-slows-preload.md) | On busy FUSE storage, a preload of small files takes a third longer than it did |
 | fixed | [`clients-chdir-export-none-refused`](clients-chdir-export-none-refused.md) | With the project on PATH and --export=NONE, `srun --chdir $PWD bin/solver` is refused |

@@ -1,6 +1,6 @@
 # `run` takes the cache away under a child that a rank has left running
 
-Case: `clients4-child-loses-cache`. Section: 6. Status: open.
+Case: `clients4-child-loses-cache`. Section: 6. Status: limit.
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -13,3 +13,8 @@ Case: `clients4-child-loses-cache`. Section: 6. Status: open.
 **Tried and wrong.** A host's answer to the last poll also told of processes that had its prefix from a rank, and the cache stayed for them. That mended this case, and was undone.
 Any watchdog's `sleep` then [kept a whole cache](launch4-lingering-caches-pile-up.md), and a daemon [held the job's nodes](launch4-child-holds-job.md).
 It also missed a child that was still in `exec` of a cached program (`launch4-starting-child-loses-cache`), whose environment Linux shows as empty.
+
+**Why it is a limit.** When the command ends, a child that will read the cache later and a watchdog's `sleep` that never will look the same: both are alive, have the prefix in their variables, and have nothing open.
+The cache can stay for both, which was built and undone, or the job can fail for both, which fails right jobs, or it can end. Once it has ended nothing of ours is left to see the child's next call. No command shows beforehand that it leaves a child.
+
+**With `/treecache`** the name outlives the cache, so a cache that stays costs one at most and ends with the job. There the script is right, and with no installation it still shows (one run each).
