@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -33,11 +34,14 @@ func barToNamespace(spec *job.Spec, isScript bool, dirs ...string) error {
 	case hasFurtherGroup():
 		return fmt.Errorf("add %s. %s", flags, namespaceRisk)
 	}
-	if err := mountns.Check(); err != nil {
+	if err := checkMachine(); err != nil {
 		return fmt.Errorf("nothing can be served in place: %w; see `treecache doctor`", err)
 	}
 	return nil
 }
+
+// checkMachine gives the plan and its refusal the same answer.
+var checkMachine = sync.OnceValue(mountns.Check)
 
 const namespaceRisk = "Ranks then run in a user namespace, where a copy of a file (as by cp -p) loses your other groups, and so can become readable by all of your primary group"
 
