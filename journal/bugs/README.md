@@ -761,7 +761,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | | case | bug |
 |---|---|---|
 | fixed | [`ci-needs-fuse3-first`](ci-needs-fuse3-first.md) | CI failed on a fresh machine |
-| open | `ci-save-times-out` | at a load of about 300, `TestRealSoftwareGivesTheSameResultsAsOnPlainDisk` gave up on a save that was making progress |
+| fixed | [`ci-save-times-out`](ci-save-times-out.md) | at a load of about 300, `TestRealSoftwareGivesTheSameResultsAsOnPlainDisk` gave up on a save that was making progress |
 
 ### Found later
 
