@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 // Limits on a job's settings.
@@ -139,6 +141,10 @@ func existing(cwd, p string, saved []string) (string, error) {
 	if !filepath.IsAbs(p) {
 		p = cwd + "/" + p
 	}
+	return symlinks.Steadily(p, func() (string, error) { return existingOnce(p, saved) })
+}
+
+func existingOnce(p string, saved []string) (string, error) {
 	_, err := os.Stat(p)
 	if errors.Is(err, unix.ENOENT) {
 		if resolved := resolvedAsFarAsItExists(p); WithinAny(resolved, saved) {

@@ -11,20 +11,13 @@ import (
 
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 // Resolve returns the path, absolute and free of symlinks, of the version that file leads to. It
 // refuses what another user could have put in the way of that name, as after a purge of scratch.
-func Resolve(file string) (version string, err error) {
-	// A server that goes by paths may fail a look at a link just as a save replaces it.
-	const mostLooks = 3
-	for range mostLooks {
-		version, err = resolveOnce(file)
-		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ESTALE) {
-			break
-		}
-	}
-	return version, err
+func Resolve(file string) (string, error) {
+	return symlinks.Steadily(file, func() (string, error) { return resolveOnce(file) })
 }
 
 func resolveOnce(file string) (string, error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // A flickeringLink fails one read, when failsIn reaches 0.
@@ -35,10 +37,17 @@ func TestALinkThatIsBeingReplacedIsFoundWhicheverLookFails(t *testing.T) {
 	defer func() { assert.NoError(t, server.Unmount()) }()
 	root.AddChild("snap", root.NewPersistentInode(t.Context(), link, fs.StableAttr{Mode: syscall.S_IFLNK}), false)
 
+	asked := job.Spec{
+		Snapshots: []string{top + "/snap"}, Nodes: make([]job.Address, 1), FanOut: job.DefaultFanOut, Stripes: job.DefaultStripes,
+		StorageCalls: job.DefaultStorageCalls, MaxFetches: job.DefaultMaxFetches, Skew: job.DefaultSkew, Deadline: job.DefaultDeadline,
+	}
 	for look := int64(1); link.failsIn.Load() <= 0; look++ {
 		link.failsIn.Store(look)
-		got, err := Resolve(top + "/snap")
+		spec, err := job.Plan(asked, nil, nil, func(file string) (string, string, error) {
+			found, err := Resolve(file)
+			return found, "/saved", err
+		})
 		require.NoError(t, err, "look %d", look)
-		assert.Equal(t, version, got)
+		assert.Equal(t, []string{version}, spec.Snapshots)
 	}
 }
