@@ -130,7 +130,8 @@ func TestALargeLaunchForetellsItsNodesLookupsAndItsRemedyLeavesNone(t *testing.T
 		"srun":       {modules, "--in-place /sw -- srun --mpi=pmix" + solve, summed, 6},
 		"a wrapper":  {modules, "--in-place /sw -- mpirun nice" + solve, summed, 12},
 		"no flag":    {conda, "-- srun python simulate.py", "simulated\n", 5},
-		"a snapshot": {conda, "--snapshot /projects/lab/env.snap -- srun python simulate.py", "simulated\n", 6},
+		"a snapshot": {conda, "--snapshot /projects/lab/env.snap -- srun python simulate.py", "simulated\n", 3},
+		"in place":   {conda, "--snapshot /projects/lab/env.snap --in-place /projects/lab/env -- srun python simulate.py", "simulated\n", 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := inLargeJobsCentre(t, "", saveEnvironment+`

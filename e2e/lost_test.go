@@ -197,7 +197,7 @@ for i in itertools.count():
 END
 as-user sbatch --quiet --nodes=4 --ntasks-per-node=2 <<'END'
 #!/bin/sh
-PATH=/shared/storage/env:$PATH treecache run --software /shared/storage/env -- srun --job-name=ranks --kill-on-bad-exit=0 sh -c 'python3 search.py; echo >>went-on'
+PATH=/shared/storage/env:$PATH treecache run --software /shared/storage/env --in-place /shared/storage/env -- srun --job-name=ranks --kill-on-bad-exit=0 sh -c 'python3 search.py; echo >>went-on'
 echo $? >status
 END
 for node in n1 n2 n3 n4; do await test -e started-$node-0 -a -e started-$node-1; done

@@ -119,7 +119,7 @@ func startRemembered(t *testing.T, homeOps int) *rememberedJob {
 	j := &rememberedJob{cluster: &cluster{state: t.TempDir()}}
 	j.software = serveStandin(t, standin.Config{Trees: []standin.Tree{{Spec: rememberedStack}}})
 	j.top = mountStandin(t, j.software, "root")
-	flags := []string{"local", "--cache-size", "512MiB", "--software", j.top + "/stack"}
+	flags := []string{"local", "--cache-size", "512MiB", "--software", j.top + "/stack", "--in-place", j.top + "/stack"}
 	// The second of these adds what the first had no time to write.
 	for range 2 {
 		j.sum = remembering(t, disk, append(flags, "--nodes", "1", "--", "sh", "-c", "("+sumOfStack(j.top)+"); sleep 3")...).wait(t).ok(t)

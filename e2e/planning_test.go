@@ -22,12 +22,12 @@ func TestPlanningSeeksNoMissingPathTwiceThoughTheClientKeepsNoMiss(t *testing.T)
 	for name, line := range map[string]func(top string) []string{
 		"an environment": func(top string) []string { return []string{"--", top + "/conda/bin/python"} },
 		"named trees": func(top string) []string {
-			return []string{"--software", top + "/stack", "--path", top + "/stack", "--path", top + "/input", "--", top + "/stack/tool"}
+			return []string{"--software", top + "/stack", "--in-place", top + "/stack", "--path", top + "/stack", "--path", top + "/input", "--", top + "/stack/tool"}
 		},
 		"a snapshot": func(top string) []string {
 			snapshot := t.TempDir() + "/snapshot"
 			treecache(t, "snapshot", "save", top+"/stack", "--out", snapshot).ok(t)
-			return []string{"--snapshot", snapshot, "--", top + "/stack/tool"}
+			return []string{"--snapshot", snapshot, "--in-place", top + "/stack", "--", top + "/stack/tool"}
 		},
 	} {
 		server := serveStandin(t, standin.Config{Dir: disk, Age: time.Hour})

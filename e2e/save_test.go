@@ -115,7 +115,7 @@ func (p groupTree) saveOutsideGroup(flags ...string) result {
 
 func (p groupTree) launch(script string, flags ...string) result {
 	return asUser(p.T, slices.Concat([]string{"env", "-C", "/", "TREECACHE_PLAIN_ERRORS=1", treecachePath, "local", "--nodes", "1", "--cache-size", "64MiB", "--no-remember",
-		"--snapshot", p.file}, flags, []string{"--", "sh", "-c", "cd " + p.dir + "; " + script})...).wait(p.T)
+		"--snapshot", p.file, "--in-place", p.dir}, flags, []string{"--", "sh", "-c", "cd " + p.dir + "; " + script})...).wait(p.T)
 }
 
 func TestAFailedSaveLeavesTheGroupItsSnapshot(t *testing.T) {

@@ -24,7 +24,7 @@ func TestEachNewSnapshotFollowsALiveLaunchsTraceButGivesItsOwnAnswers(t *testing
 	launch := func(project string, traced bool, flags ...string) string {
 		c := &cluster{state: t.TempDir()}
 		c.process = startProgram(t, "env", slices.Concat([]string{"-C", top + project, "LIB=" + lib, "TREECACHE_MEMORY=" + memories, treecachePath,
-			"local", "--nodes", "1", "--cache-size", "64MiB", "--dir", c.state, "--software", "."}, flags, []string{"--", "sh", "-c", script})...)
+			"local", "--nodes", "1", "--cache-size", "64MiB", "--dir", c.state, "--software", "."}, alsoInPlace(flags...), []string{"--", "sh", "-c", script})...)
 		c.awaitOutput(t, "ready\n", 1)
 		for limit := time.Now().Add(patience); traced && c.status(t).Nodes[0].Front.Requests < misses; time.Sleep(20 * time.Millisecond) {
 			require.True(t, time.Now().Before(limit), "the trace is not followed")
