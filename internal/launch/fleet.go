@@ -130,7 +130,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())
 	}
-	if o.Script && !f.onSite() && mount.IsBare(f.Prefix) { // the trial step may have failed
+	if o.Script && !f.onSite() && f.onHost() && mount.IsBare(f.Prefix) { // the trial step may have failed
 		return nil, errors.Join(errOwnMounts, f.Stop())
 	}
 	f.showPrefix()

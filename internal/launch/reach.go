@@ -20,13 +20,19 @@ func wrapsAll(command []string) bool {
 	return err == nil || errors.Is(err, cmdline.ErrNoProgram) || slices.Contains(command, ExecMark)
 }
 
-// errOutsideHosts refuses any other command on a machine such as a login node.
+// worksHere reports whether command is no launcher's line, so that it may use the prefix on the machine where it is run.
+func worksHere(command []string) bool {
+	_, err := cmdline.Parse(command)
+	return errors.Is(err, cmdline.ErrNoLauncher) && !wrapsAll(command)
+}
+
+// errOutsideHosts refuses such a command on a machine such as a login node.
 var errOutsideHosts = errors.New("this machine is none of the job's hosts, so this command would find no files under the prefix; " +
 	"run it on one of them, as with sbatch, or " + wrapEachStep)
 
 const wrapEachStep = "put `treecache run --` directly before each srun or mpiexec, and " + ExecMark + " before the program of any other launcher"
 
-// checkBrokenHosts refuses such a command if a host is known to be up without its cache, since the job would fail at its end.
+// checkBrokenHosts refuses a command whose ranks need not be wrapped if a host is known to be up without its cache, since the job would fail at its end.
 func (f *Fleet) checkBrokenHosts() error {
 	if gap := f.verdict.firstGap(); gap != "" && !f.allWrapped {
 		return fmt.Errorf("%s, and this command could use the prefix there; leave that host out of the job, or %s", gap, wrapEachStep)
@@ -34,9 +40,9 @@ func (f *Fleet) checkBrokenHosts() error {
 	return nil
 }
 
-// checkOwnHost refuses such a command if the cache has not started on this machine, where it would run.
+// checkOwnHost refuses a command that works here, if the cache has not started on this machine.
 func (f *Fleet) checkOwnHost() error {
-	if _, err := os.Stat(filepath.Join(f.Dir, readyFile)); err != nil && !f.allWrapped && !f.onSite() {
+	if _, err := os.Stat(filepath.Join(f.Dir, readyFile)); err != nil && worksHere(f.command) && !f.onSite() {
 		return fmt.Errorf("the cache has not started on this machine, so this command would find no files under the prefix: %s", f.tracker.explain(ready))
 	}
 	return nil

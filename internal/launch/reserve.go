@@ -27,7 +27,7 @@ func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p 
 	}
 	const here = "this machine"
 	apart := f.isApart()
-	if apart && !f.allWrapped {
+	if apart && worksHere(f.command) {
 		return p, errOutsideHosts
 	}
 

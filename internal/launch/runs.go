@@ -30,7 +30,7 @@ const launchersRun job.RunID = "*"
 
 // BeginRun has errors in this process's later children reported to it. End returns the first of them.
 func (c Cache) BeginRun(command []string) (end func() error, err error) {
-	if !wrapsAll(command) && !c.onHost() && !c.onSite() {
+	if worksHere(command) && !c.onHost() && !c.onSite() {
 		return nil, errOutsideHosts
 	}
 	conn, err := job.DialIn(c.launcherDir(), runsSocket)
