@@ -328,6 +328,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [ordinary-jobs](ordinary-jobs.md) | Which ordinary jobs did the prefix still change? | the search for words |
 | [guarded-bind](guarded-bind.md) | Why was the relay deleted, and what does a plain bind need? | |
 | [who-enters-a-namespace](who-enters-a-namespace.md) | Which launches may show a tree at its own path, and what do the others get? | |
+| [scripts](scripts.md) | When does a host with no cache fail a script, and where is a script refused? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | a bind with no guard; the warning of leaks |
 | [dead-fronts](dead-fronts.md) | Who stops the ranks when their front dies, if its supervisor is lost too? | that a front's death ends its ranks; the lifeline's own logic |
 | [new-fronts](new-fronts.md) | How does a new front take a dead one's mount over? | the probe |

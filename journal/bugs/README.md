@@ -145,7 +145,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | | case | bug |
 |---|---|---|
 | fixed | [`launch2-link-chain-false-answer`](launch2-link-chain-false-answer.md) | A chain of symlinks that storage resolves gives `EACCES` or `ENOENT` by the prefix |
-| open | [`shim-hides-real-launcher`](shim-hides-real-launcher.md) | In a script, a search of `PATH` for a launcher finds the shim, and not the real file |
+| limit | [`shim-hides-real-launcher`](shim-hides-real-launcher.md) | In a script, a search of `PATH` for a launcher finds the shim, and not the real file |
 | fixed | [`reports-starter-loses-output`](reports-starter-loses-output.md) | `python $(which tool)` lost the tool's output |
 | fixed | [`reports-sourced-script`](reports-sourced-script.md) | Sourcing an environment's script ended the caller |
 | fixed | [`reports-beside-a-script`](reports-beside-a-script.md) | What lay beside `which tool` was "not found" |
@@ -178,18 +178,18 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients-start-outlives-job`](clients-start-outlives-job.md) | A one-node job that failed before `stop` left its cache running |
 | fixed | [`review-chained-job-refused`](review-chained-job-refused.md) | A job that a rank had submitted could not start the cache |
 | fixed | [`steps2-hidepid-loses-shims`](steps2-hidepid-loses-shims.md) | With `hidepid`, a script in place lost its shims, and its ranks read live storage |
-| open | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
+| limit | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
 | fixed | [`steps2-driver-rank-absent-cache`](steps2-driver-rank-absent-cache.md) | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 | fixed | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 | fixed | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
-| open | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
-| open | [`check4-false-workers-fail-job`](check4-false-workers-fail-job.md) | A right job with no workers can be failed for an idle host that has no cache |
+| limit | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
+| limit | [`check4-false-workers-fail-job`](check4-false-workers-fail-job.md) | A right job with no workers can be failed for an idle host that has no cache |
 | fixed | [`check4-status-timeout-fails-job`](check4-status-timeout-fails-job.md) | With one idle host cut off and another without its cache, a right job failed at random |
 | fixed | [`check4-late-host-used-later`](check4-late-host-used-later.md) | A late host was forgiven if a later worker used it, though an earlier one had found no input |
 | fixed | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
 | limit | [`sbatch-by-path-passes-prefix`](sbatch-by-path-passes-prefix.md) | A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix |
 | fixed | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
-| open | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
+| refused | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
 | fixed | [`clients4-tcsh-strips-mark`](clients4-tcsh-strips-mark.md) | In a csh script, `{treecache}/path` lost its braces, and ranks found no input |
 | fixed | [`clients4-submit-from-prefix-directory`](clients4-submit-from-prefix-directory.md) | A job that was submitted from a directory under the prefix started in `/tmp` |
 | limit | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
@@ -453,7 +453,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`watch3-seventeenth-rank-unwatched`](watch3-seventeenth-rank-unwatched.md) | A rank that comes while a node has 16 watchers has none once those have ended |
 | fixed | [`watch3-step-hangs-on-frozen-node`](watch3-step-hangs-on-frozen-node.md) | A step that starts on a frozen node waits for as long as the freeze |
 | fixed | [`second3-wrapped-pids-child-killed-first`](second3-wrapped-pids-child-killed-first.md) | Once process IDs have wrapped, a script with dozens of children can run a line when its node's mount dies |
-| open | [`step-beyond-most-watchers`](step-beyond-most-watchers.md) | A step that comes while a node has all the watchers that it allows has none once those have ended |
+| fixed | [`step-beyond-most-watchers`](step-beyond-most-watchers.md) | A step that comes while a node has all the watchers that it allows has none once those have ended |
 | fixed | [`v1-freeze-costs-idle-mount`](v1-freeze-costs-idle-mount.md) | A pause by the freezer of cgroup v1 costs a node its mount, though no rank waits |
 | open | [`watch4-freeze-as-step-starts`](watch4-freeze-as-step-starts.md) | If a node freezes as a step starts, a rank can wait for the thaw |
 | fixed | [`watch4-v1-second-step-hangs`](watch4-v1-second-step-hangs.md) | Under the freezer of cgroup v1, with a mount for each step, only one step's read ends |
@@ -599,7 +599,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`user-private-tmp-plain-srun-finds-no-input`](user-private-tmp-plain-srun-finds-no-input.md) | Where each step has its own mount namespace, a process that is not wrapped finds nothing under the prefix, and the job exits 0 |
+| refused | [`user-private-tmp-plain-srun-finds-no-input`](user-private-tmp-plain-srun-finds-no-input.md) | Where each step has its own mount namespace, a process that is not wrapped finds nothing under the prefix, and the job exits 0 |
+| limit | [`rank-srun-private-tmp-finds-no-input`](rank-srun-private-tmp-finds-no-input.md) | Where each step has its own mount namespace, a rank's own plain `srun` finds no input, and the job exits 0 |
+| open | [`marked-script-on-login-node-finds-no-input`](marked-script-on-login-node-finds-no-input.md) | A script whose line has `{treecache-exec}` finds no input on a login node, and the job exits 0 |
 | fixed | [`noatime-login-finds-no-input`](noatime-login-finds-no-input.md) | With `/tmp` mounted `noatime`, a script under `salloc` finds no input under the prefix, and the job exits 0 |
 | fixed | [`tools-symlinked-path-skips-snapshot`](tools-symlinked-path-skips-snapshot.md) | Where a snapshot is served only by the prefix, paths that reach it through a symlink (such as `/scratch`) read live storage, with exit 0 |
 | fixed | [`user-exclude-ignored`](user-exclude-ignored.md) | `--exclude DIR` is accepted and does nothing if DIR is beside the code, or is a symlink in a directory that was reached by a symlink |
@@ -814,7 +816,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`tools-unparsed-host-file-finds-no-files`](tools-unparsed-host-file-finds-no-files.md) | If the host file of LSF or a like scheduler does not parse, `run` caches on one host only; ranks elsewhere find no input, and the job exits 0 |
 | fixed | [`tools-upgrade-gives-running-job-old-input`](tools-upgrade-gives-running-job-old-input.md) | After a site's upgrade, a running job's later `run` lost `/treecache` |
 | fixed | [`verdict-background-run-takes-error`](verdict-background-run-takes-error.md) | An error in a background `run`'s workers did not fail the driver's `run` |
-| open | [`verdict-clean-environment-fails-other-runs`](verdict-clean-environment-fails-other-runs.md) | An error in a rank's child with its own environment fails every parallel `run` |
+| limit | [`verdict-clean-environment-fails-other-runs`](verdict-clean-environment-fails-other-runs.md) | An error in a rank's child with its own environment fails every parallel `run` |
 | fixed | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | After `start`, a script's `run` on another node missed a mount that was lost under its rank on a third |
 | fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
 | refused | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
@@ -845,7 +847,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`exclude-among-input-ignored`](exclude-among-input-ignored.md) | `--exclude` does nothing for a directory beside the code that also lies among input |
 | fixed | [`exclude-hides-input-from-walk`](exclude-hides-input-from-walk.md) | Since 1afbab37, a walk of cached input passes over a directory of --exclude, and the job exits 0 |
 | fixed | [`exclude-twice-by-link-stops-mount`](exclude-twice-by-link-stops-mount.md) | Since 1afbab37, the cache cannot start if one --exclude leads by a symlink into another |
-| open | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
+| limit | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
 | open | [`exported-tmpfs-edit-stays-stale`](exported-tmpfs-edit-stays-stale.md) | A finished edit through `mmap` on an exported tmpfs is not seen by the launch memory, a save or `diff` |
 | fixed | [`first-launch-changes-own-home`](first-launch-changes-own-home.md) | A user's first launch on whole nodes makes ~/.local/state after its view is fixed, and its own Python ranks are killed if the home is cached |
 | fixed | [`first-local-launch-changes-own-home`](first-local-launch-changes-own-home.md) | Since bba17a02, a first launch on one machine changes ~/.local after its view is fixed, and its Python is killed |
@@ -860,7 +862,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over eight environments, an install in one at an unlike path gets no warning |
 | fixed | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | A data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
 | fixed | [`mistyped-path-in-snapshot-runs-empty`](mistyped-path-in-snapshot-runs-empty.md) | A mistyped `--path` below a saved directory was accepted, so ranks found no input |
-| open | [`noatime-everywhere-finds-no-input`](noatime-everywhere-finds-no-input.md) | With `/tmp` and `/dev/shm` both `noatime`, a script on a login node finds no input, and the job exits 0 |
+| refused | [`noatime-everywhere-finds-no-input`](noatime-everywhere-finds-no-input.md) | With `/tmp` and `/dev/shm` both `noatime`, a script on a login node finds no input, and the job exits 0 |
 | fixed | [`one-node-job-under-sg-is-refused`](one-node-job-under-sg-is-refused.md) | In a Slurm job of one node, a command under sg or newgrp is denied the cache that its own `treecache run` has started |
 | fixed | [`one-node-script-loses-prefix`](one-node-script-loses-prefix.md) | Where each step has its own mount namespace, the script of a job of one node no longer sees the cache that it has started, finds no input, and exits 0 |
 | fixed | [`overtaken-save-misorders-versions`](overtaken-save-misorders-versions.md) | A save that another overtook could leave the newest version under an older name, so `prune` kept a replaced one |
@@ -870,7 +872,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`purged-link-and-version-lock-out-readers`](purged-link-and-version-lock-out-readers.md) | After a purge of both FILE and its version, the next save was silently private |
 | fixed | [`relative-argument-skips-snapshot`](relative-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `../data` reads live storage, and the job exits 0 |
 | fixed | [`resharded-data-looks-purged`](resharded-data-looks-purged.md) | A data set that was rewritten under new names was refused as purged |
-| open | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
+| limit | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
 | fixed | [`site-dead-node-lets-step-run-in-tmp`](site-dead-node-lets-step-run-in-tmp.md) | While a node of the job was down, a step from a cached directory ran in `/tmp` and exited 0 |
 | open | [`site-direct-srun-ignores-variables`](site-direct-srun-ignores-variables.md) | `srun /treecache/.../PROGRAM` on a login node ignored `TREECACHE_PATH` |
 | fixed | [`site-earlier-step-variable-cancels-job`](site-earlier-step-variable-cancels-job.md) | A TREECACHE_ variable given to one srun only is used for the cache that a later srun starts, which cancels a right job |
@@ -908,8 +910,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`denied-root-in-a-stall`](denied-root-in-a-stall.md) | Healthy nodes got `EIO` if storage stalled while it denied reads to the root alone |
 | refused | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
 | open | [`failing-root-in-a-stall`](failing-root-in-a-stall.md) | Healthy nodes get `EIO` if the root node's mount fails while storage stalls for 10 s |
-| open | [`far-script-run-misses-killed-agent`](far-script-run-misses-killed-agent.md) | After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed |
-| open | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
+| fixed | [`far-script-run-misses-killed-agent`](far-script-run-misses-killed-agent.md) | After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed |
+| fixed | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
 | fixed | [`handover-ssh-tty-worker-sees-two-views`](handover-ssh-tty-worker-sees-two-views.md) | A worker that `ssh -tt` had started read a second view after `stop` |
 | fixed | [`handover-watcher-keeps-old-view`](handover-watcher-keeps-old-view.md) | While someone ran `ssh -t NODE top`, a job's second stage read the first stage's input |
 | limit | [`handover-worker-typed-in-login-sees-two-views`](handover-worker-typed-in-login-sees-two-views.md) | A worker that is typed into an `ssh` login can read a second view after `stop` |
@@ -922,7 +924,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`mpirun-test-exec-misses-wrapper`](mpirun-test-exec-misses-wrapper.md) | With `LaunchParameters=test_exec`, a cached `mpirun` starts no daemon from a login node |
 | fixed | [`one-node-plugin-mount-cancel-loses-checkpoint`](one-node-plugin-mount-cancel-loses-checkpoint.md) | Since af6baa5f, scancel loses the checkpoint of a one-node job that has a Slurm plugin mount and uses treecache start |
 | fixed | [`one-node-plugin-plain-srun-finds-no-input`](one-node-plugin-plain-srun-finds-no-input.md) | With a plugin's mount, a one-node job's plain `srun` still finds no input after `start`, and the job completes |
-| open | [`one-node-start-misses-plugin-mount`](one-node-start-misses-plugin-mount.md) | After `start` in a job of one node, a mount that a Slurm plugin gave the script is empty under the prefix |
+| refused | [`one-node-start-misses-plugin-mount`](one-node-start-misses-plugin-mount.md) | After `start` in a job of one node, a mount that a Slurm plugin gave the script is empty under the prefix |
 | fixed | [`overlap-on-busy-storage-queues-twice`](overlap-on-busy-storage-queues-twice.md) | Since 51d214e8, a read that overlaps another's queues twice on busy storage, and gives EIO |
 | fixed | [`refused-mkdir-chains-separate-calls`](refused-mkdir-chains-separate-calls.md) | Since 644a9401, on busy storage, a rank's refused mkdir makes other ranks' opens give EIO after a few seconds |
 | fixed | [`site-exclusive-job-in-open-partition-gets-no-cache`](site-exclusive-job-in-open-partition-gets-no-cache.md) | An `--exclusive` job in a partition with `OverSubscribe=YES` silently got no cache |

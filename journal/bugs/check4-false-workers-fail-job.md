@@ -1,6 +1,6 @@
 # A right job with no workers can be failed for an idle host that has no cache
 
-Case: `check4-false-workers-fail-job`. Section: 6. Status: open.
+Case: `check4-false-workers-fail-job`. Section: 6. Status: limit.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
@@ -15,3 +15,5 @@ Case: `check4-false-workers-fail-job`. Section: 6. Status: open.
 **Tried and wrong.** To disregard the launcher's host, or to allow a bare mark one step, was dropped unbuilt. Each would let real workers go unnoticed again.
 
 **At a centre.** It shows only with a tree in place. A host with no cache has no cover either, and nothing tells whether a process read storage there. The holder would have to cover that tree with a mount that holds its callers.
+
+**Why it is a limit.** Commit 4f2d3628 deleted the signs. This script was then right, but [eight tests of workers that found no input failed](../scripts.md). The form with a bare mark starts steps itself, so its failure is now the rule.

@@ -1,6 +1,6 @@
 # After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot
 
-Case: `clients4-ssh-run-starts-second-cache`. Section: 6. Status: open.
+Case: `clients4-ssh-run-starts-second-cache`. Section: 6. Status: refused.
 
 **Found by** an independent tester (a model) of the clients and launchers.
 
@@ -14,3 +14,7 @@ Case: `clients4-ssh-run-starts-second-cache`. Section: 6. Status: open.
 
 **A narrower refusal** was only reasoned about: refuse a `run` with no job's number that came by `ssh` from a host of a running cache. It would fail a second job that shares both hosts, or the user's own login from there.
 The cgroup is no proof either, since `pam_slurm_adopt` may pick the newest job when a user has several on the node.
+
+**Refused since.** A launch that came by `ssh`, with no job and no `--hosts`, stops if one of the user's agents on that machine serves a script on named hosts. That also stops the user's own login there, so the message gives `--hosts <(hostname)`. Two launches with no scheduler and no host file still share a machine.
+
+**Test.** `TestARunThatComesBySSHStartsNoSecondCacheBesideAScripts`.

@@ -1,5 +1,5 @@
 # With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node
-Case: `exec-joins-earlier-job-long-before-its-node`. Group: `one-view`. Status: open.
+Case: `exec-joins-earlier-job-long-before-its-node`. Group: `one-view`. Status: limit.
 
 **Found by** a maintainer, as what remains of [`exec-joins-earlier-job-briefly`](exec-joins-earlier-job-briefly.md).
 
@@ -10,3 +10,5 @@ Case: `exec-joins-earlier-job-long-before-its-node`. Group: `one-view`. Status: 
 **Fix.** None is possible with that command line. Until the new `node` comes, the host sees just what it would for a further rank of the first job, whose nodes may rightly have been started with `nohup`. Any limit on the wait can be passed. `exec` would have to be given the job file, which every launcher that follows the manual lacks.
 
 **Test.** `testbed/known/testdata/exec-joins-earlier-job-long-before-its-node.sh` shows it.
+
+**Why it is a limit.** That proof stands while `exec --dir` keeps its documented form.

@@ -1,5 +1,5 @@
 # After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed
-Case: `far-script-run-misses-killed-agent`. Group: `later`. Status: open.
+Case: `far-script-run-misses-killed-agent`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -13,5 +13,9 @@ Case: `far-script-run-misses-killed-agent`. Group: `later`. Status: open.
 
 **A fix to try.** At its end, let a far script's `run` ask the launcher alone whether a host was lost during it.
 
-**Why it is open.** That fix was read through, and not built. Away from the launcher a script has no shims, so it looks just like a farm's task that uses only its own node.
+**Why it stayed open.** That fix was read through, and not built. Away from the launcher a script has no shims, so it looks just like a farm's task that uses only its own node.
 Each such task would wait for the launcher, and would fail when any other host is lost, though it had read nothing there. A right fix must first wrap a far script's ranks, so that the launcher knows whose they are.
+
+**Fix.** A host that is up without its mount now fails every such `run`, which [shares the launcher's checks](../scripts.md). So a farm's tasks on healthy nodes fail too: the job has failed.
+
+**Test.** `TestAScriptsRunOnAnyNodeFailsForAHostThatIsUpWithoutItsMount`. The case's script was right in its one run afterwards.

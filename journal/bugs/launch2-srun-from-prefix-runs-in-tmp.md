@@ -1,6 +1,6 @@
 # A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0
 
-Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: open.
+Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: limit.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
@@ -18,3 +18,5 @@ It could put the shims on `PATH`, but that rewrites a variable of the user's she
 **Tried on Slurm 22.05.** The other node's mount counted no request for the refused `chdir`, and `scontrol show step` gives no directory, so `stop` has nothing to ask.
 `SLURM_PROLOG` does run a program in `srun`'s directory. When that failed, `srun` said that it aborted the step, but the tasks ran in `/tmp`, and it exited 0.
 The program could leave word for `stop`. But a job that was submitted from that shell ran it too, and such a job can outlive it, when any user could put another at its path.
+
+**Why it is a limit.** [`start` stays](../scripts.md), and where its script will later `cd` is in neither the command nor the layout. The attempts above failed, and were not repeated.

@@ -1,6 +1,6 @@
 # A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0
 
-Case: `lone-worker-absent-cache`. Section: 6. Status: open.
+Case: `lone-worker-absent-cache`. Section: 6. Status: limit.
 
 **Found by** the model that fixed [the form with several workers](driver-rank-ssh-absent-cache.md).
 
@@ -17,3 +17,5 @@ Every process of ours sees just what it sees in a good job that leaves the host 
 To bar the prefix on that host, as on a login node, needs room in the `/tmp` that has just refused the cache, and a dead mount keeps no record of who tried it.
 
 **Why no fix can spare good jobs.** No process of ours runs on that host, and the other hosts see the same calls as in a job that never goes there. So the two get the same verdict, and one of them is wrong. Only a mount that root keeps on every host, as a site installation does, tells them apart.
+
+**Why it is a limit.** That proof stands, and [a plain `run -- srun` may leave a broken host idle](../scripts.md). With a script in its place, the launch is refused.

@@ -12,3 +12,5 @@ Case: `noatime-login-finds-no-input`. Group: `past-the-cache`. Status: fixed.
 **Cost.** An empty directory stays in such a login node's `/dev/shm`.
 
 **Test.** `TestAUseOfThePrefixOnALoginNodeIsNoticedWithoutAccessTimes` failed without the fix. The case is right 5 of 5.
+
+**Since then.** [Such a script is refused](../scripts.md), and the tests assert that instead.

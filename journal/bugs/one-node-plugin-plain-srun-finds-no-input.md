@@ -14,3 +14,5 @@ Case: `one-node-plugin-plain-srun-finds-no-input`. Group: `later`. Status: fixed
 **Fix.** `start` keeps an ordinary step unless that lacks a mount of the user's own. That leaves [`one-node-start-misses-plugin-mount`](one-node-start-misses-plugin-mount.md).
 
 **Test.** `TestTheScriptOfOneNodeIsServedFromAMountThatStepsLack` failed without the fix. The case is right in 5 of 5 runs.
+
+**Since then.** [Such a script is refused](../scripts.md), and the tests assert that instead.

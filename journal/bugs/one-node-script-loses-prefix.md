@@ -10,3 +10,5 @@ Case: `one-node-script-loses-prefix`. Group: `later`. Status: fixed.
 **Fix.** The launcher mounts it in its own namespace too, in jobs of any size.
 
 **Test.** `TestAScriptSeesTheCacheThatItStartsInAnotherMountNamespace` failed without the fix. The case is right 5 of 5.
+
+**Since then.** [Such a script is refused](../scripts.md), and the tests assert that instead.

@@ -12,3 +12,5 @@ Case: `watch4-watchers-spend-descriptors`. Section: 12. Status: fixed.
 All 400 then ran, with 32 watchers in 55 MiB. The cost: [a step beyond the bound has no watcher](step-beyond-most-watchers.md), and a limit above 1,024 has room for up to 112 fewer ranks (1,936 for 1,984 at 4,096).
 
 **Test.** `TestWatchersAreBoundedThoughNoneHasStartedYet`.
+
+**Since then.** [Watchers of whole steps take none of those files](step-beyond-most-watchers.md), and have no bound.
