@@ -181,6 +181,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 |---|---|---|
 | [snapshot-proof](snapshot-proof.md) | How are names and misses proved unchanged, as well as bytes? | |
 | [unstamped-changes](unstamped-changes.md) | Which changes does a change time miss? | |
+| [file-system-table](file-system-table.md) | Which file systems are refused, and where is that known? | the code for mergerfs |
 | [removed-paths](removed-paths.md) | Why was a removed directory looked up four times? | |
 | [pins-at-planning](pins-at-planning.md) | Who fixes the directories around a job, and when? | |
 | [storage-operations](storage-operations.md) | How few storage operations can a proof take? | entries in two forms |

@@ -79,9 +79,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`proof2-chmod-and-new-name-admitted`](proof2-chmod-and-new-name-admitted.md) | A directory that is opened by `chmod` after the start, and then gains a name, is served with its new mode |
+| limit | [`proof2-chmod-and-new-name-admitted`](proof2-chmod-and-new-name-admitted.md) | A directory that is opened by `chmod` after the start, and then gains a name, is served with its new mode |
 | open | [`proof2-rsync-beside-input-fails-job`](proof2-rsync-beside-input-fails-job.md) | `rsync -a` of one new file into a directory makes its old files `ESTALE` |
-| open | [`proof2-small-overwrite-served-empty`](proof2-small-overwrite-served-empty.md) | A file of up to 64 KB that was being overwritten was still served as empty |
+| limit | [`proof2-small-overwrite-served-empty`](proof2-small-overwrite-served-empty.md) | A file of up to 64 KB that was being overwritten was still served as empty |
 | open | [`link-in-other-case-is-stale`](link-in-other-case-is-stale.md) | A new hard link whose name differs from its file's only in case gives `ESTALE` |
 | fixed | [`core4-writer-scan-deadlocks-root`](core4-writer-scan-deadlocks-root.md) | The root's search for writers can wait for a rank that waits for the root |
 | fixed | [`truth-overwrite-served-empty`](truth-overwrite-served-empty.md) | A file that was being overwritten was served as empty |
@@ -112,7 +112,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`proof2-nfs4-acl-denial-fails-job`](proof2-nfs4-acl-denial-fails-job.md) | On NFS 4, a private directory with an ACL gave `EIO` in place of `EACCES` |
 | fixed | [`proof2-planner-lacks-mount`](proof2-planner-lacks-mount.md) | If the host that lacked a mount also planned the job, healthy hosts were told that its files did not exist |
 | fixed | [`proof2-preallocated-file-unreadable`](proof2-preallocated-file-unreadable.md) | A file with over 5 GB set aside could never be read |
-| fixed | [`proof2-union-swap-mixes`](proof2-union-swap-mixes.md) | On mergerfs, swapping the parent of a large directory still mixed two versions |
+| refused | [`proof2-union-swap-mixes`](proof2-union-swap-mixes.md) | On mergerfs, swapping the parent of a large directory still mixed two versions |
 | fixed | [`recovery-root-without-mount-first`](recovery-root-without-mount-first.md) | A first node without its storage mount ruined the whole job |
 | fixed | [`other-case-is-missing`](other-case-is-missing.md) | On storage that ignores case, a name in another case is "not found" |
 | fixed | [`launch3-hidden-name-fails-job`](launch3-hidden-name-fails-job.md) | A look for `.ckpt` in a listed directory that had gained a file gave `ESTALE` |
@@ -158,7 +158,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients2-new-env-runs-base-python`](clients2-new-env-runs-base-python.md) | A step in a new environment under conda's `envs` ran the base's Python |
 | fixed | [`steps2-link-climbs-after-link`](steps2-link-climbs-after-link.md) | A symlink that passes through another and then climbs past / is a false "not found" |
 | refused | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
-| open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
+| limit | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
 | limit | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
 | fixed | [`centre-trap-invents-top-name`](centre-trap-invents-top-name.md) | Before a job's cache has started, any name directly under `/treecache` can look like a directory |
 
@@ -197,7 +197,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
 | fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
 | fixed | [`launch4-child-hides-outage`](launch4-child-hides-outage.md) | A process that a job left running turned an outage above its tree in place into exit 0 |
-| open | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
+| limit | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
 | refused | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark |
 | fixed | [`final4-reused-job-file-serves-old-snapshot`](final4-reused-job-file-serves-old-snapshot.md) | In a job of two nodes, a reused job file served the ended job's snapshot |
 | limit | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
@@ -434,13 +434,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 |---|---|---|
 | limit | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
 | limit | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
-| open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
+| limit | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
 | fixed | [`second-fetch-differs`](second-fetch-differs.md) | Bytes that the job had read could differ when they were fetched again |
 | fixed | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
-| open | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
+| limit | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
 | fixed | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
 | limit | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
-| open | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
+| limit | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
 | limit | [`userns`](userns.md) | With `--in-place`, `chgrp` fails, and a copy can silently open to another group |
 | limit | [`console-script-sees-unnoticed-edit`](console-script-sees-unnoticed-edit.md) | Where only the prefix serves an environment's snapshot, a rank's child runs code that was edited after the save |
 | open | [`uncached-python-beside-job-kills-ranks`](uncached-python-beside-job-kills-ranks.md) | A `__pycache__` made outside the job kills it |
@@ -554,7 +554,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`front-step-pid-namespace-error-exits-0`](front-step-pid-namespace-error-exits-0.md) | A failed read was not counted in a step with its own PID namespace |
 | fixed | [`hidden-process-runs-other-code`](hidden-process-runs-other-code.md) | A rank whose program cannot be read ran the next match on `PATH` |
 | fixed | [`late-sys-path-loads-wrong-module`](late-sys-path-loads-wrong-module.md) | After a `chmod` of a directory added to `sys.path`, a rank imported another module |
-| open | [`salloc-exits-0-after-cache-ends-job`](salloc-exits-0-after-cache-ends-job.md) | `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step |
+| limit | [`salloc-exits-0-after-cache-ends-job`](salloc-exits-0-after-cache-ends-job.md) | `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step |
 | fixed | [`auto-hetjob-killed-with-no-reason`](auto-hetjob-killed-with-no-reason.md) | An error in a later component killed a heterogeneous job with no reason given |
 | fixed | [`history-paused-front-fails-plain-errors-job`](history-paused-front-fails-plain-errors-job.md) | A pause of the mount process failed a job with `TREECACHE_PLAIN_ERRORS=1` |
 | fixed | [`start-idle-host-disk-fails-job`](start-idle-host-disk-fails-job.md) | A node that could not delete its directory failed a right job |
@@ -635,16 +635,17 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`memory-shared-check-serves-other-tree`](memory-shared-check-serves-other-tree.md) | With `--packs-dir`, a launch ran old code because an older job vouched for a file in a replaced tree |
 | fixed | [`truth-mapped-edit-stays-stale`](truth-mapped-edit-stays-stale.md) | A finished edit through `mmap` on tmpfs was never seen by the launch memory, a save or `diff` |
 | fixed | [`partial-truncation-served`](partial-truncation-served.md) | A file that was being cut to half its size was served at the new size |
-| open | [`brief-outage-becomes-missing`](brief-outage-becomes-missing.md) | Outages of milliseconds behind a file server leave files "not found" for the rest of the job |
-| open | [`closed-directory-change-unseen`](closed-directory-change-unseen.md) | A job from a snapshot reads a new file from a closed directory, if storage's clock lags and cannot be read |
-| open | [`piece-differs-from-chunk`](piece-differs-from-chunk.md) | Two nodes read different bytes of a file that a writer has had mapped on an exported tmpfs for over two minutes |
-| open | [`unseen-writeback-fuse-mixes`](unseen-writeback-fuse-mixes.md) | On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes |
+| limit | [`brief-outage-becomes-missing`](brief-outage-becomes-missing.md) | Outages of milliseconds behind a file server leave files "not found" for the rest of the job |
+| limit | [`closed-directory-change-unseen`](closed-directory-change-unseen.md) | A job from a snapshot reads a new file from a closed directory, if storage's clock lags and cannot be read |
+| limit | [`piece-differs-from-chunk`](piece-differs-from-chunk.md) | Two nodes read different bytes of a file that a writer has had mapped on an exported tmpfs for over two minutes |
+| limit | [`server-keeps-attributes-mixes`](server-keeps-attributes-mixes.md) | On a server of an unknown type that answers a forced stat from its own cache, a rank reads old and new bytes; the known types are refused |
+| limit | [`unseen-writeback-fuse-mixes`](unseen-writeback-fuse-mixes.md) | On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes |
 | fixed | [`exported-image-served-stale`](exported-image-served-stale.md) | A launch memory served old bytes from an exported EROFS image that was rebuilt |
 | fixed | [`nfs-in-nfs-mounted-mid-job`](nfs-in-nfs-mounted-mid-job.md) | NFS that was mounted by hand inside NFS during the job was served |
-| fixed | [`union-branch-change-unseen`](union-branch-change-unseen.md) | On mergerfs, a file that was removed from the second branch during the job was missing from the listing |
-| open | [`failed-automount-reads-as-missing`](failed-automount-reads-as-missing.md) | One failed automount of an export named `lib` leaves its files "not found" |
-| open | [`hidden-name-is-missing`](hidden-name-is-missing.md) | A directory that storage hides from listings is "not found" unless it has one of seven names |
-| open | `directory-shows-later-attributes` | A directory that gains a subdirectory during the job shows its new time and link count, with exit 0 |
+| refused | [`union-branch-change-unseen`](union-branch-change-unseen.md) | On mergerfs, a file that was removed from the second branch during the job was missing from the listing |
+| limit | [`failed-automount-reads-as-missing`](failed-automount-reads-as-missing.md) | One failed automount of an export named `lib` leaves its files "not found" |
+| limit | [`hidden-name-is-missing`](hidden-name-is-missing.md) | A directory that storage hides from listings is "not found" unless it has one of seven names |
+| limit | [`directory-shows-later-attributes`](directory-shows-later-attributes.md) | A directory that gains a subdirectory during the job shows its new time and link count, with exit 0 |
 
 ### A denial is mishandled
 
@@ -830,14 +831,14 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`copied-results-look-like-a-move`](copied-results-look-like-a-move.md) | On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE` |
 | open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
 | fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
-| open | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
+| fixed | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
 | open | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
 | fixed | [`core-long-name-is-skipped`](core-long-name-is-skipped.md) | A file whose name had over 255 bytes was listed but silently skipped |
 | open | [`core-manifest-check-spends-fetches`](core-manifest-check-spends-fetches.md) | In a huge directory that ranks do not list, `stat` on four nodes uses up the input's fetches, and its first read fails |
 | open | [`core-new-root-with-other-mounts-fails`](core-new-root-with-other-mounts-fails.md) | A new root node that mounts storage at another level gives EIO for unchanged files on healthy nodes |
 | open | [`core-other-address-drops-pins`](core-other-address-drops-pins.md) | If the planner mounts storage by another address than the nodes, one new file makes a directory of `--path` give ESTALE |
 | fixed | [`core-other-mount-point-drops-clock-lag`](core-other-mount-point-drops-clock-lag.md) | If nodes mounted storage at another level than the planner, its clock's lag was dropped |
-| open | [`core-output-on-union-fails-subdirectories`](core-output-on-union-fails-subdirectories.md) | On mergerfs, a job's own output in its working directory makes unchanged subdirectories give ESTALE |
+| refused | [`core-output-on-union-fails-subdirectories`](core-output-on-union-fails-subdirectories.md) | On mergerfs, a job's own output in its working directory makes unchanged subdirectories give ESTALE |
 | fixed | [`core-refused-write-fails-job`](core-refused-write-fails-job.md) | In a changed directory, `mkdir`, `symlink` and `creat` gave `ESTALE` instead of `EROFS`, and failed a right job |
 | fixed | [`core-stall-hides-cached-files`](core-stall-hides-cached-files.md) | While storage stalls under some hundreds of reads, files that healthy nodes have cached give EIO |
 | fixed | [`core-stuck-reads-block-healthy-storage`](core-stuck-reads-block-healthy-storage.md) | While some hundreds of reads wait for one stalled file system, files on a healthy one give EIO |
@@ -848,7 +849,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`exclude-hides-input-from-walk`](exclude-hides-input-from-walk.md) | Since 1afbab37, a walk of cached input passes over a directory of --exclude, and the job exits 0 |
 | fixed | [`exclude-twice-by-link-stops-mount`](exclude-twice-by-link-stops-mount.md) | Since 1afbab37, the cache cannot start if one --exclude leads by a symlink into another |
 | limit | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
-| open | [`exported-tmpfs-edit-stays-stale`](exported-tmpfs-edit-stays-stale.md) | A finished edit through `mmap` on an exported tmpfs is not seen by the launch memory, a save or `diff` |
+| limit | [`exported-tmpfs-edit-stays-stale`](exported-tmpfs-edit-stays-stale.md) | A finished edit through `mmap` on an exported tmpfs is not seen by the launch memory, a save or `diff` |
 | fixed | [`first-launch-changes-own-home`](first-launch-changes-own-home.md) | A user's first launch on whole nodes makes ~/.local/state after its view is fixed, and its own Python ranks are killed if the home is cached |
 | fixed | [`first-local-launch-changes-own-home`](first-local-launch-changes-own-home.md) | Since bba17a02, a first launch on one machine changes ~/.local after its view is fixed, and its Python is killed |
 | open | [`first-use-with-nofollow-fails`](first-use-with-nofollow-fails.md) | A job fails if its first use of `/treecache` opens a top-level directory with `O_PATH` and `O_NOFOLLOW` |
@@ -884,9 +885,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-slow-controller-lets-script-run-in-tmp`](site-slow-controller-lets-script-run-in-tmp.md) | If `slurmctld` paused, a script from a cached directory ran in `/tmp` |
 | fixed | [`stat-of-denied-file-fails-job`](stat-of-denied-file-fails-job.md) | `stat` of a small file that the server denied in spite of its mode gave `EIO` |
 | fixed | [`swap-then-marker-mixes-again`](swap-then-marker-mixes-again.md) | A data set that is swapped in and then gains a name gives a mixture, behind an export of mergerfs |
-| open | [`swapped-clone-with-new-name-mixes`](swapped-clone-with-new-name-mixes.md) | A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions |
+| limit | [`swapped-clone-with-new-name-mixes`](swapped-clone-with-new-name-mixes.md) | A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions |
 | fixed | [`tools-first-launch-changes-home`](tools-first-launch-changes-home.md) | A user's first launch with whole nodes writes in `~/.local` after taking its view, and so kills its own ranks if the home is cached |
-| open | [`tools-launch-meets-save-not-found`](tools-launch-meets-save-not-found.md) | On FUSE storage, a launch that starts just as a save replaces FILE fails with "no such file or directory" |
+| fixed | [`tools-launch-meets-save-not-found`](tools-launch-meets-save-not-found.md) | On FUSE storage, a launch that starts just as a save replaces FILE fails with "no such file or directory" |
 | fixed | [`tools-new-files-hide-purge`](tools-new-files-hide-purge.md) | A purged tree replaced its snapshot if it had gained files since |
 | fixed | [`tools-prune-by-dotdot-misses-keep-links`](tools-prune-by-dotdot-misses-keep-links.md) | `prune $PWD/../env.snap` removed a version that another link kept |
 | refused | [`tools-prune-misses-launch-from-read-only-mount`](tools-prune-misses-launch-from-read-only-mount.md) | `prune` removes the version that its user has just launched from, if the job's node mounts that storage read-only |
@@ -894,7 +895,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`tools-save-through-alias-skips-guards`](tools-save-through-alias-skips-guards.md) | A save to a symlink to a snapshot's name replaced it even with an empty tree |
 | fixed | [`tools-slow-prune-removes-rolled-back-version`](tools-slow-prune-removes-rolled-back-version.md) | A `prune` that waited for a hung link removed the version that FILE was rolled back to meanwhile |
 | fixed | [`tools-upgrade-breaks-started-job`](tools-upgrade-breaks-started-job.md) | After an upgrade, every `treecache run` of a job that had used `treecache start` failed |
-| fixed | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input on one disk of mergerfs gave EIO if the disks were out of sight |
+| refused | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input on one disk of mergerfs gave EIO if the disks were out of sight |
 | fixed | [`variable-on-stalled-storage-hangs-snapshot`](variable-on-stalled-storage-hangs-snapshot.md) | Since 1afbab37, a launch from a snapshot by the prefix hangs if any variable names a path on other, stalled storage |
 | fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |
 | open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
@@ -939,11 +940,11 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-working-dir-variable-runs-step-in-tmp`](site-working-dir-variable-runs-step-in-tmp.md) | A step whose directory came from `SLURM_WORKING_DIR` ran in `/tmp` |
 | fixed | [`site-writable-on-ignored-while-entered`](site-writable-on-ignored-while-entered.md) | `writable-on` does not take effect while any shell is under /treecache, and the remedy that `doctor` gives does nothing |
 | open | [`snapshot-fallback-by-content-fails-records`](snapshot-fallback-by-content-fails-records.md) | One shuffled pass over a large snapshot gives EIO for unchanged files, if their stamps cannot vouch for them |
-| open | [`swap-with-marker-before-any-subdirectory`](swap-with-marker-before-any-subdirectory.md) | Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories |
+| limit | [`swap-with-marker-before-any-subdirectory`](swap-with-marker-before-any-subdirectory.md) | Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories |
 | fixed | [`tools-doctor-passes-node-without-site-conf`](tools-doctor-passes-node-without-site-conf.md) | `doctor` passes a node that has the hooks but no site.conf, where every job that uses /treecache is cancelled |
 | fixed | [`tools-unchanged-save-forgets-private`](tools-unchanged-save-forgets-private.md) | After a rollback, a confirmed `save --public=false` is forgotten, and the next plain save is public again |
-| open | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | On mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
-| open | [`union-with-two-closed-branches-fails`](union-with-two-closed-branches-fails.md) | Unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight |
+| refused | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | On mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
+| refused | [`union-with-two-closed-branches-fails`](union-with-two-closed-branches-fails.md) | Unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight |
 | open | [`writer-scan-deadlocks-on-tmpfs`](writer-scan-deadlocks-on-tmpfs.md) | On tmpfs, `mprotect` on a locked mapping gives `EIO` if some process has the file open for writing |
 | fixed | [`overlapping-ranges-spend-all-fetches`](overlapping-ranges-spend-all-fetches.md) | A chunk and its pieces, read side by side, spent all three fetches at once |
 | fixed | [`tiny-caches-passes-deadline`](tiny-caches-passes-deadline.md) | A call took over 30 s while roots were struck and tiny caches fetched again |

@@ -1,8 +1,12 @@
 # Outages of milliseconds behind a file server leave files "not found" for the rest of the job
-Case: `brief-outage-becomes-missing`. Group: `weak-proof`. Status: open.
+Case: `brief-outage-becomes-missing`. Group: `weak-proof`. Status: limit.
 
 **Found by** an independent tester (a model).
 
 **Cause.** The outage fits between a lookup and the stat that proves its miss.
 
 **Tried and undone.** A second lookup after the proof. In one run 1 file of 6,000 stayed missing, where 40 to 69 had. It also fetches each such miss twice. Any number of lookups can each meet an outage that leaves no stamp.
+
+**Why it is a limit.** The server itself says that the file does not exist, and its directory has its old stamps before and after. That is all that a true miss shows. Promise 4 forbids changing the answer later.
+
+Run again, the script left 64 files missing, and 48 at 57faf446. One more run, beside seven other scripts on a crowded machine, gave no verdict: its job exited 137, and the cause was not found.

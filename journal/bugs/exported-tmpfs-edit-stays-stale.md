@@ -1,5 +1,5 @@
 # A finished edit through `mmap` on an exported tmpfs is not seen by the launch memory, a save or `diff`
-Case: `exported-tmpfs-edit-stays-stale`. Group: `weak-proof`. Status: open.
+Case: `exported-tmpfs-edit-stays-stale`. Group: `weak-proof`. Status: limit.
 
 **Found by** the author of the fix below.
 

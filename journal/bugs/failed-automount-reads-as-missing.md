@@ -1,5 +1,5 @@
 # One failed automount of an export named `lib` leaves its files "not found"
-Case: `failed-automount-reads-as-missing`. Group: `weak-proof`. Status: open.
+Case: `failed-automount-reads-as-missing`. Group: `weak-proof`. Status: limit.
 
 **Found by** an independent tester (a model).
 

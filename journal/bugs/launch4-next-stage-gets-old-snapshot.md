@@ -1,6 +1,6 @@
 # A `run` that a leftover rank calls joins the cache of a run that has ended
 
-Case: `launch4-next-stage-gets-old-snapshot`. Section: 6. Status: open.
+Case: `launch4-next-stage-gets-old-snapshot`. Section: 6. Status: limit.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 

@@ -1,6 +1,6 @@
 # Stores to pages that were dirty before the launch give a mixture
 
-Case: `mixed_versions mmap`. Section: 12. Status: open.
+Case: `mixed_versions mmap`. Section: 12. Status: limit.
 
 **Found by** an independent tester (a model) of the promises under faults.
 

@@ -1,6 +1,6 @@
 # A path with more `..` than its directory is deep climbs out of the prefix, and is "not found"
 
-Case: `path-climbs-out-of-prefix`. Section: 5. Status: open.
+Case: `path-climbs-out-of-prefix`. Section: 5. Status: limit.
 
 **Found by** an independent tester (a model) of the clients.
 

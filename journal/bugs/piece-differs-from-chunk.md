@@ -1,5 +1,5 @@
 # Two nodes read different bytes of a file that a writer has had mapped on an exported tmpfs for over two minutes
-Case: `piece-differs-from-chunk`. Group: `weak-proof`. Status: open.
+Case: `piece-differs-from-chunk`. Group: `weak-proof`. Status: limit.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # A directory that is opened by `chmod` after the start, and then gains a name, is served with its new mode
 
-Case: `proof2-chmod-and-new-name-admitted`. Section: 3. Status: open.
+Case: `proof2-chmod-and-new-name-admitted`. Section: 3. Status: limit.
 
 **Found by** an independent tester (a model) of the first fixes of the root's proof.
 

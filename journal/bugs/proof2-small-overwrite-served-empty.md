@@ -1,6 +1,6 @@
 # A file of up to 64 KB that was being overwritten was still served as empty
 
-Case: `proof2-small-overwrite-served-empty`. Section: 3. Status: open.
+Case: `proof2-small-overwrite-served-empty`. Section: 3. Status: limit.
 
 **Found by** an independent tester (a model) of the first fixes of the root's proof.
 
@@ -12,7 +12,7 @@ Case: `proof2-small-overwrite-served-empty`. Section: 3. Status: open.
 for 2 s. With a rest of 100 ms, 4 of 1,183 files were served empty, all while they still had their blocks. On storage that gives every empty file blocks, the first ones cost 2 s, and later ones
 with the same count 100 ms each.
 
-It stays open: with the longer rest, 7 of 8,227 files were served empty. The two that were looked into had lost their last block and were not yet stamped. Every attribute of such a file is
+That is not enough: with the longer rest, 7 of 8,227 files were served empty. The two that were looked into had lost their last block and were not yet stamped. Every attribute of such a file is
 that of an old empty one, so only a wait at each empty file, such as every `__init__.py`, could tell them apart.
 
 So the root now waits for the inode's lock, at every empty file: by `lseek`, which takes it on ext4, and on NFS also by a read, which takes it on XFS. That costs an `open` and those calls for each.
@@ -25,7 +25,7 @@ A sparse file, which has no blocks all through its truncation, shows the bug eve
 | a FUSE mirror of ext4 that passes `lseek` on | 61 of 62 | 0 of 48 |
 | NFS 3, which has no `lseek`, from ext4 | 3 of 3 | 3 of 3 |
 
-It is open on the last, and on FUSE servers such as the case's bindfs. Other disks were not tried.
+It remains on the last, and on FUSE servers such as the case's bindfs. Other disks were not tried.
 
 **Test.** `TestSmallFileThatIsBeingTruncatedGetsMoreThanTwoLooks`, `TestFileWhoseWriterStallsInItsTruncationIsNotServedEmpty` and
 `TestEmptyFileWithNoBlocksIsServedOnlyOnceItsWriterHasLetGo`, each seen to fail without its fix.
@@ -35,3 +35,7 @@ It is open on the last, and on FUSE servers such as the case's bindfs. Other dis
 An `fsync` of every empty file was built, in the hope that it would wait for the writer's transaction. Through bindfs 62 of 62 sparse files were still served empty, and 37 of 38 where
 ext4 had a journal. In a probe with no cache, a direct read and `fdatasync` did not wait either, in 95 truncations. To look again later and fail the job was not built: the root
 fetches ahead, so that would fail a job for writing to its own empty log.
+
+**Why it is a limit.** Between the truncation and its stamp, the file has every attribute of an old empty one, for as long as the writer is stalled. Four ways to wait for that writer were tried above, and none works through such a server.
+
+**The script** now has sparse files, and showed the bug in 2 of 2 runs, at each of the 3 files that it read. With full files of 40 KB it showed in none of 3 runs, one of them of 57faf446. With 400 KB, which was its control, 2 of 2,606 files were empty.

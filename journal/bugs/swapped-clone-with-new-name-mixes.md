@@ -1,5 +1,5 @@
 # A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions
-Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: open.
+Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: limit.
 
 **Found by** the author of that fix.
 
@@ -8,3 +8,5 @@ Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: open.
 **Cause.** That stamps both of the directory's times. It then has the old inode number, and just the stamps of a directory in which a right job has made its output. The export hides the device and the birth time.
 
 **Not fixed.** No stat tells the two apart, and to refuse both would fail every job that writes above its input. [A witness](swap-then-marker-mixes-again.md) cannot, since a clone copies the stamps of all that it has not changed. The same holds for a directory that is swapped, put back and given a name, all within one fetch.
+
+**Why it is a limit.** The swap comes after ranks have started, and the export has the type of any other. So there is nothing to refuse at the launch either.

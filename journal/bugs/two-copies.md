@@ -1,6 +1,6 @@
 # A library that is opened by both of its paths is loaded twice
 
-Case: `two-copies`. Section: 12. Status: open.
+Case: `two-copies`. Section: 12. Status: limit.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 

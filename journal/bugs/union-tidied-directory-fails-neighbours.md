@@ -1,5 +1,5 @@
 # On mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE
-Case: `union-tidied-directory-fails-neighbours`. Group: `later`. Status: open.
+Case: `union-tidied-directory-fails-neighbours`. Group: `later`. Status: refused.
 
 It began with 9980534c.
 
@@ -14,3 +14,5 @@ It began with 9980534c.
 **Cause.** The pool now shows the second disk's change time for the witness, which is old and different. So "no change can have given it" is untrue of a union, and `leadsElsewhere` condemns all of `data`.
 
 **A fix to try.** On `fuse.mergerfs` itself, remember the witness's branch (`user.mergerfs.fullpath`), and drop a witness whose branch has changed.
+
+**Refused.** mergerfs is no longer served: see [the table of file systems](../file-system-table.md). The script was refused before any rank ran (one run), and `TestMergerfsIsRefusedBeforeAnyRankRunsOrElseLoudly` takes its place.

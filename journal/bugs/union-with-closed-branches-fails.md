@@ -1,5 +1,5 @@
 # Since 3248e8dc, unchanged input on one disk of mergerfs gave EIO if the disks were out of sight
-Case: `union-with-closed-branches-fails`. Group: `later`. Status: fixed.
+Case: `union-with-closed-branches-fails`. Group: `later`. Status: refused.
 
 **Found by** an independent tester (a model).
 
@@ -12,3 +12,5 @@ Case: `union-with-closed-branches-fails`. Group: `later`. Status: fixed.
 **Test.** `TestABranchThatIsOutOfSightMattersOnlyBesideAnother` failed without the fix.
 
 **Runs.** The case and `union-branch-change-unseen` are each right 5 of 5.
+
+**Since then** mergerfs is [refused](../file-system-table.md). What this fix had only for mergerfs is gone, with its tests.
