@@ -44,7 +44,7 @@ func (j ordinaryJob) isRefused(l layout, w way) bool {
 	case byInPlace, byBoth:
 		return j.name == "sweep" // which calls start
 	case bySoftware, bySnapshot:
-		return l == modules || l == editable || j.isShell || w == bySnapshot && j.name == "pip"
+		return l == modules || l == editable || j.isShell || j.name == "sweep" || w == bySnapshot && j.name == "pip"
 	}
 	return false
 }

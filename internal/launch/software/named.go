@@ -75,9 +75,13 @@ func (f *finder) placeNamed() {
 func (f *finder) whyInPlace(t job.Tree) string {
 	saved := f.PrefixOnly && f.spec.Saved(t.Real)
 	switch {
-	case f.PrefixOnly && f.hasLaterCommands():
-		if !saved || f.isEnvironment(t.Real) || f.holdsCode(t, f.unmarkedCode()) {
-			return "" // each step's program and search paths gain the prefix
+	case f.PrefixOnly && f.hasLaterCommands() && f.isEnvironment(t.Real):
+		return ""
+	case f.PrefixOnly && f.Script: // which may edit a file between two steps
+		return "its code would find the files beside it as they were at the start"
+	case f.PrefixOnly && len(f.Command) == 0:
+		if !saved || f.holdsCode(t, f.unmarkedCode()) {
+			return "" // each rank's program and search paths gain the prefix
 		}
 	case f.program.Shell:
 		return "the ranks' program is a shell script"
