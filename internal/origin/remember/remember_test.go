@@ -674,7 +674,7 @@ func TestMemoryNeedsNoLocksAndGivesItsRoomBackAtAQuota(t *testing.T) {
 	require.NoError(t, err)
 	server, err := fs.Mount(home, &quotaNode{disk.(*fs.LoopbackNode), left}, &fs.Options{MountOptions: fuse.MountOptions{EnableLocks: true}})
 	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	t.Cleanup(func() { assert.NoError(t, unmount(server, home)) })
 	t.Setenv(memory.Variable, home)
 	plan := func(size int64) int64 {
 		s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs}, nil, size, nil)

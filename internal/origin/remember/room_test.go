@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
@@ -26,8 +27,16 @@ func mountHome(t *testing.T, wrap func(*fs.LoopbackNode) fs.InodeEmbedder) strin
 	require.NoError(t, err)
 	server, err := fs.Mount(home, wrap(disk.(*fs.LoopbackNode)), nil)
 	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	t.Cleanup(func() { assert.NoError(t, unmount(server, home)) })
 	return home
+}
+
+// unmount ends a server. Server.Unmount waits for every copy of the mount, and one may be in another test's namespace.
+func unmount(server *fuse.Server, point string) error {
+	if os.Geteuid() == 0 {
+		return unix.Unmount(point, unix.MNT_DETACH|unix.MNT_FORCE)
+	}
+	return server.Unmount()
 }
 
 func sizeOfAll(t *testing.T, dir string) (size int64) {
