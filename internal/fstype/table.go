@@ -7,6 +7,7 @@ import "strings"
 // A Class says who can see a file system.
 type Class uint8
 
+// The classes, and who sees each.
 // The classes, by who sees the files.
 const (
 	Shared     Class = iota // every machine

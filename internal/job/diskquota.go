@@ -10,6 +10,7 @@ type Quota struct {
 // A QuotaState says whether a launch memory may be added to.
 type QuotaState uint8
 
+// The states of a quota.
 // The states of a Quota.
 const (
 	QuotaNone     QuotaState = iota // only the memory's size bounds it
