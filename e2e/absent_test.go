@@ -131,14 +131,6 @@ paused; `+c.fault+`; resume; wait $!; sweep n3`)
 	}
 }
 
-func TestAPausedHostFailsNoScript(t *testing.T) {
-	c := inCentre(t, pausing+`batch -N3 --wrap 'treecache run -q -- pause; echo $?' &
-paused; stopped=$(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -x treecache); kill -STOP $stopped
-resume; await test -s out; kill -CONT $stopped || true; wait $!
-swept() { on n3 as-user treecache run -q -- true; clean; }; await swept`)
-	assert.Equal(t, "0\n", c.stdout)
-}
-
 func TestAHostWithNoCacheFailsAJobWhoseRankLaunchesWorkers(t *testing.T) {
 	c := inCentre(t, `on n3 mount -o remount,size=1m /tmp
 echo 'srun --overlap -N1 -n1 -w n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; true' >driver

@@ -11,6 +11,7 @@
 - A failed `start` prints a line that ends its script. Before, `eval` of its empty output succeeded, and the script went on with no prefix.
 
 A paused agent used to count as "up without its cache", since its host's shell answered. Now that takes an answer that has come to its end, or a host that was never ready in time.
+An end-to-end test of that passed on the old code too, since an agent that gets SIGSTOP wakes itself. A unit test took its place.
 
 ## How a run on another node learns of it
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -35,4 +36,28 @@ func TestOfManySilentHostsOnlyOneThatIsUpFailsAScript(t *testing.T) {
 		got, _, _ := strings.Cut(fmt.Sprint(f.failure()), ", so a command")
 		assert.Equal(t, want, got)
 	}
+}
+
+// pausedAgent is a transport whose hosts are up, and whose agents never answer.
+type pausedAgent struct{ transport }
+
+func (pausedAgent) rejoin(ctx context.Context, f *Fleet, host string, w word) []byte {
+	<-ctx.Done()
+	return upOnly{host: host}.rejoin(ctx, f, host, w)
+}
+
+func TestAPausedAgentFailsAScriptOnlyIfItWasNeverReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []string{"n1"}
+		for _, late := range [][]string{nil, hosts} {
+			f := &Fleet{hosts: hosts, late: late, transport: pausedAgent{}, tracker: newTracker(hosts), verdict: newVerdict(), stopping: make(chan struct{})}
+			f.serving.Store(true)
+			f.checkUpTo(1)
+			f.judge(message{checked, "n1", "1 "}) // it wakes, and is paused again
+			f.checkUpTo(2)
+			assert.NoError(t, f.gapFailure())
+			f.dismiss(hosts, stopWord)
+			assert.Equal(t, late != nil, f.failure() != nil, "late: %v", late)
+		}
+	})
 }
