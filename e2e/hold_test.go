@@ -14,13 +14,17 @@ import (
 	"kestrel.example/treecache/testbed/standin"
 )
 
+// manyRanks on each of three nodes, with a deadline of 6 s, are held however quick the root's first stats were.
+// With fewer it depends on those, and idle storage answers one at once, whatever its limit.
+const manyRanks = 30
+
 func TestRanksStayHeldThroughAFailureOfStorage(t *testing.T) {
 	ownCores(t, 4)
 	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
 	server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
 	soonAfterTheStart := atRead(t, server, ops/2+1)
 	c := &cluster{state: t.TempDir()}
-	c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", "20", "--path", top+"/input", "--deadline", "6s")
+	c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", fmt.Sprint(manyRanks), "--path", top+"/input", "--deadline", "6s")
 	soonAfterTheStart(func() { server.SetMode(standin.Fail) })
 	defer server.SetMode(standin.Up)
 	time.Sleep(15 * time.Second) // the root gives up on a read after 10 s
@@ -54,7 +58,7 @@ func TestASnapshotIsLoadedWhileRanksAreHeld(t *testing.T) {
 
 			afterASecond := atRead(t, input, ops+1)
 			c := &cluster{state: t.TempDir()}
-			c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", "20", "--path", inputTop+"/input", "--snapshot", top+"/sw.snap", "--deadline", "6s", "--no-remember")
+			c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", fmt.Sprint(manyRanks), "--path", inputTop+"/input", "--snapshot", top+"/sw.snap", "--deadline", "6s", "--no-remember")
 			afterASecond(func() {
 				if outage { // the hold then cannot end
 					input.SetMode(standin.Fail)
@@ -66,7 +70,7 @@ func TestASnapshotIsLoadedWhileRanksAreHeld(t *testing.T) {
 				assert.NotContains(t, c.stdout.String(), "ready")
 				input.SetMode(standin.Up)
 			}
-			c.awaitOutput(t, "ready\n", 60)
+			c.awaitOutput(t, "ready\n", 3*manyRanks)
 			assert.GreaterOrEqual(t, input.Counts().Ops.Bytes, int64(chunks-3*ops)<<20)
 			for _, name := range names {
 				assert.True(t, content[name] == readText(t, c.prefix(2)+top, name), name) //nolint:testifylint // too long to print

@@ -137,7 +137,7 @@ func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
 		ranks           int
 		held            bool
 		lostWithTheRoot int64
-	}{"few ranks": {1, false, 0}, "many": {20, true, 0}, "many, and a lost root": {20, true, 32}} {
+	}{"few ranks": {1, false, 0}, "many": {manyRanks, true, 0}, "many, and a lost root": {manyRanks, true, 32}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)

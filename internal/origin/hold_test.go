@@ -38,6 +38,17 @@ func TestAJobThatIsMeasuredToBeSmallIsReleasedAtOnce(t *testing.T) {
 	})
 }
 
+func TestAJobOfMiddleSizeIsHeldOnlyIfTheFirstStatsWereSlow(t *testing.T) {
+	for stat, held := range map[time.Duration]bool{time.Millisecond: false, 25 * time.Millisecond: true} {
+		withRoot(t, nil, func(f *fake) {
+			f.perOp, f.root.Spec.Ranks, f.root.Spec.Paths = 25*time.Millisecond, 60, []string{"/d"}
+			f.root.queue.timedStat("/", stat, 0)
+			require.NoError(f, f.root.holdForInput())
+			require.Equal(f, held, f.root.isLarge(), "after a stat of %v", stat)
+		})
+	}
+}
+
 var errOutage = fmt.Errorf("the server is away; %w", storage.ErrNothingRead)
 
 // holdFor has a large job's input take 100 s of storage.
