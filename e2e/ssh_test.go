@@ -7,6 +7,7 @@ import (
 )
 
 func TestAPBSNodeFileIsReachedOverSSH(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, gather+`printf '%s\n' n1.centre.test n1 n2.centre.test n2.centre.test n3 n4 >nodes
 on n1 as-user PBS_NODEFILE=nodes treecache run --in-place /shared/storage/env -- \
 	mpiexec --host n1,n2,n3,n4 --bind-to none python3 gather.py`)
