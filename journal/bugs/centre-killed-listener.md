@@ -15,7 +15,7 @@ And by the code, if the holder, the listener and the standby are all killed, cal
 
 | attempt | result |
 |---|---|
-| The view's service looks every 10 ms, and ends a job that nothing watches (commit BACKSTOP, removed by the next). | A call that came 2 s later was never made, 3 times of 3. But a call that was waiting at the kill failed first, and its job completed, 5 times of 5. It also ended 3 of 3 jobs that never used the prefix. |
+| The view's service looks every 10 ms, and ends a job that nothing watches (commit b301124e, removed by the next). | A call that came 2 s later was never made, 3 times of 3. But a call that was waiting at the kill failed first, and its job completed, 5 times of 5. It also ended 3 of 3 jobs that never used the prefix. |
 | Keep the descriptor in no process, but in a socket that is in flight to itself. | Linux collected it, and a call gave `ENOTCONN` a second later. |
 | Keep it in a process that cannot be killed, since it waits for a request that was read and not answered. | On a bare FUSE mount, that outlived `SIGKILL`. But so did the next caller, until a forced unmount, and Slurm drains a node for such a process. |
 
