@@ -14,13 +14,20 @@ import (
 // wait for a round of looks, while storage has other work that is as urgent. Chunks and pieces do not: they share the
 // looks of their file's stat. See journal/shared-looks.md.
 
+// longestGathering is the most that an answer of each urgency waits for its round to begin. What is
+// fetched ahead is often a link in a chain, such as a directory, and a chain waits at each link.
+var longestGathering = [...]time.Duration{
+	item.Demand: 10 * time.Millisecond,
+	item.Ahead:  50 * time.Millisecond,
+	item.Idle:   500 * time.Millisecond,
+	filler:      500 * time.Millisecond,
+}
+
 const (
-	// longestGathering is the most that an answer waits for its round to begin, or urgentGathering if a rank waits for it.
-	longestGathering, urgentGathering = 500 * time.Millisecond, 10 * time.Millisecond
 	// gatherTick is how often the answers that wait are gone through.
 	gatherTick = 5 * time.Millisecond
-	// The first rounds begin with firstRound answers, so that ranks have work. Later ones may have up to largestRound.
-	firstRound, largestRound = 64, 1024
+	// A round of goodRound answers is worth beginning while storage still has others, and one of fullRound always begins.
+	goodRound, fullRound = 64, 1024
 	// fewLooks may be under way in a round however small the window is, so that one deep way takes one round trip.
 	fewLooks = 8
 	// roundPatience is the least time for which a round waits on looks that hang. Its answers then look for themselves.
@@ -44,8 +51,6 @@ type party struct {
 type gathering struct {
 	parties []*party
 	byWay   map[storage.Way]*party
-	// answers counts all that have ever joined one.
-	answers int
 	// ticking says that a timer is set.
 	ticking bool
 }
@@ -65,13 +70,16 @@ func (r *Root) awaitRound(ctx context.Context, f *fetch, way storage.Way, bytes 
 	defer q.holdUnchecked(-weight)
 	f.leaveLane()
 	f.turn.leave()
-	c := r.questionOf(f.key)
-	if c != nil {
+	if c := r.questionOf(f.key); c != nil {
 		c.answered.fire(nil)
+	}
+	urgency, isCheck := f.turn.urgency, f.suffices != nil
+	if isCheck { // it is of no use before the rest of its run
+		urgency = min(urgency+1, filler)
 	}
 	// After a check, storage only seems to have run out of work, until the prover has begun the next.
 	var p *party
-	r.gather(fs, c != nil, func(now time.Time) { p = fs.gathering.join(way, f.turn.urgency, weight, c != nil, now) })
+	r.gather(fs, isCheck, func(now time.Time) { p = fs.gathering.join(way, urgency, weight, isCheck, now) })
 	if r.await(ctx, &p.checked) != nil && !p.checked.hasHappened() {
 		r.gather(fs, false, func(now time.Time) { p.hurry(item.Demand, now) })
 	}
@@ -113,7 +121,7 @@ func (g *gathering) join(way storage.Way, urgency item.Urgency, weight int64, is
 		g.parties, g.byWay[way] = append(g.parties, p), p
 	}
 	p.hurry(urgency, now)
-	p.answers, p.weight, g.answers = p.answers+1, p.weight+weight, g.answers+1
+	p.answers, p.weight = p.answers+1, p.weight+weight
 	if isCheck {
 		p.checks++
 	}
@@ -121,10 +129,9 @@ func (g *gathering) join(way storage.Way, urgency item.Urgency, weight int64, is
 }
 
 func (p *party) hurry(urgency item.Urgency, now time.Time) {
-	if urgency == item.Demand && p.urgency != item.Demand {
-		p.since = now
+	if urgency < p.urgency {
+		p.urgency, p.since = urgency, now
 	}
-	p.urgency = min(p.urgency, urgency)
 }
 
 // gather calls change under the queue's lock, and then begins the round that is due, if any, or leaves that to the next tick.
@@ -160,36 +167,38 @@ func (q *queue) isRoundDue(fs *fileSystem, urgency item.Urgency, now time.Time) 
 	if first == nil {
 		return false
 	}
-	switch waited := now.Sub(first.since); {
-	case waited >= longestGathering, waited >= urgentGathering && urgency == item.Demand:
+	// Askers have only so much under way, and ask for more once they are answered. The prover asks on without its answers.
+	waited, awaited := now.Sub(first.since), all.answers-all.checks
+	queued, out := fs.backlog(urgency)
+	switch {
+	case queued+out == 0, waited >= longestGathering[urgency]:
 		return true
-	case all.answers >= min(max(fs.gathering.answers/4, firstRound), largestRound), all.weight >= q.mostUnchecked/2:
+	case all.answers >= fullRound, all.weight >= q.mostUnchecked/2:
 		return true
+	case queued == 0 && all.checks == 0: // storage has room for more than askers have left
+		return waited >= longestGathering[item.Ahead]
 	}
-	// Askers have only so much under way, and ask for more once they are answered. If they have much, that
-	// should be before storage runs out of their work. The prover asks on without its answers.
-	backlog, awaited := fs.backlog(urgency), all.answers-all.checks
-	return backlog == 0 || awaited >= firstRound && awaited >= 2*backlog
+	return awaited >= max(2*(queued+out), goodRound) // so that they ask again before it runs out of their work
 }
 
-// backlog counts the entries and listings that are at least so urgent, and that storage has yet to answer.
-func (fs *fileSystem) backlog(urgency item.Urgency) (fetches int) {
+// backlog counts the entries and listings that are at least so urgent, and wait for their turn or are at storage.
+func (fs *fileSystem) backlog(urgency item.Urgency) (queued, out int) {
 	for u := range urgency + 1 {
-		fetches += fs.waiting[u][operations].Len()
+		queued += fs.waiting[u][operations].Len()
 	}
 	for place := fs.out.Front(); place != nil; place = place.Next() {
 		if t := place.Value.(*turn); t.urgency <= urgency && !isRange(t.key) {
-			fetches++
+			out++
 		}
 	}
-	return fetches
+	return queued, out
 }
 
 // beginRound begins one for the parties that are at least so urgent. The caller holds the queue's lock.
 func (r *Root) beginRound(fs *fileSystem, urgency item.Urgency) {
 	g := &fs.gathering
-	atOnce := min(max(2*fs.calls.Size(), fewLooks), fs.calls.Max-fs.calls.Used())
-	round := storage.Round{AtOnce: int(max(atOnce, 1)), Patience: max(roundPatience, fs.calls.UsualWait())}
+	atOnce := min(max(2*fs.calls.Size(), fewLooks), fs.calls.Max) // beside the window, which may stay full for as long as the round
+	round := storage.Round{AtOnce: int(atOnce), Patience: max(roundPatience, fs.calls.UsualWait())}
 	var parties []*party
 	g.parties = slices.DeleteFunc(g.parties, func(p *party) bool {
 		if p.urgency <= urgency {

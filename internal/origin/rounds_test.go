@@ -82,7 +82,7 @@ func holds(context.Context) error { return nil }
 func TestAnswersThatNobodyWaitsForShareFewRoundsAndKeepStorageBusy(t *testing.T) {
 	withRoot(t, nil, func(f *fake) {
 		s, began := goByPaths(f, 100, func(context.Context) error { time.Sleep(time.Second / 10); return nil }), time.Now()
-		s.fetchAll(item.Ahead)()
+		s.fetchAll(item.Idle)()
 		assert.Less(t, s.rounds.Load(), int64(byPathsFiles/100))
 		assert.Zero(t, s.alone.Load())
 		assert.Less(t, time.Since(began), 3*byPathsFiles*f.perOp+time.Second/4)
@@ -121,16 +121,16 @@ func TestARankDoesNotWaitForTheRoundOfOtherAnswers(t *testing.T) {
 		defer close(stopped)
 		go func() { _ = f.Await(f.Context(), fileOf(0), item.Ahead) }()
 		time.Sleep(turnTimeout)
-		go func() { assert.NoError(t, f.root.Fetch(ctx, fileOf(1), item.Ahead)) }()
-		time.Sleep(longestGathering / 2)
+		go func() { assert.NoError(t, f.root.Fetch(ctx, fileOf(1), item.Idle)) }()
+		time.Sleep(longestGathering[item.Ahead] / 2)
 		require.EqualValues(t, 1, s.waiting.Load())
 
 		hurry()
 		synctest.Wait()
 		assert.True(t, f.Has(fileOf(1)))
 
-		go func() { assert.NoError(t, f.Await(f.Context(), fileOf(2), item.Ahead)) }()
-		time.Sleep(longestGathering + 2*gatherTick)
+		go func() { assert.NoError(t, f.Await(f.Context(), fileOf(2), item.Idle)) }()
+		time.Sleep(longestGathering[item.Ahead] + 2*gatherTick)
 		assert.True(t, f.Has(fileOf(2)), "nor does any answer wait long")
 	})
 }
