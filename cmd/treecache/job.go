@@ -116,7 +116,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	planner.Exist(slices.Concat(spec.Paths, spec.Preloads, spec.Software, spec.InPlace, spec.Snapshots)...)
 	planner.PinForRenewal(spec.InPlace)
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
-	spec.RoundTrip = planner.RoundTrip()
+	spec.RoundTrip, spec.ChecksWays = planner.RoundTrip(), planner.ChecksWays()
 	if flawed, ok := planner.FlawedMounts(); ok {
 		if err := cmp.Or(checkServed(spec, flawed, spec.ManyMachines()), f.checkProvable(spec, command, flawed)); err != nil {
 			return nil, err

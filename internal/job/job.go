@@ -29,6 +29,8 @@ type Spec struct {
 	Skew time.Duration
 	// RoundTrip is how long storage took to answer as the job was planned, or 0 if that is not known.
 	RoundTrip time.Duration
+	// ChecksWays says that some of that storage goes by paths, so that its answers wait for looks at the directories above them.
+	ChecksWays bool
 	// Nodes lists the job's nodes. A node's number is its index.
 	Nodes []Address
 	// FanOut is the most children that a node has in a stripe when all are up.

@@ -27,11 +27,16 @@ func followers(spec *job.Spec) int {
 		pace = 1500
 		// A fetch takes so many round trips to storage, some work, and a hop more as the job's nodes double.
 		trips, work, hop = 3, time.Millisecond, time.Millisecond
+		// A round of looks adds so many trips, and the wait for others to share it.
+		lookTrips, gathering = 4, 10 * time.Millisecond
 	)
 	if spec.RoundTrip == 0 {
 		return workers
 	}
 	fetch := trips*spec.RoundTrip + work + time.Duration(bits.Len(uint(len(spec.Nodes))))*hop
+	if spec.ChecksWays {
+		fetch += lookTrips*spec.RoundTrip + gathering
+	}
 	return min(int(math.Ceil(pace*fetch.Seconds())), 4*workers)
 }
 

@@ -77,6 +77,13 @@ func (p *Planner) RoundTrip() (farthest time.Duration) {
 	return farthest
 }
 
+// ChecksWays reports whether any shared storage that p has asked goes by paths.
+func (p *Planner) ChecksWays() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(p.stats)), p.reader.ChecksWays)
+}
+
 // Has reports whether a path leads anywhere. It asks storage once, since a client need not remember a miss. With no Planner it asks each time.
 func (p *Planner) Has(name string) bool {
 	has := func() bool { return unix.Access(name, unix.F_OK) == nil }
