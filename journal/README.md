@@ -373,6 +373,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [ninth-independent-check](ninth-independent-check.md) | Do they hold at 500 nodes, under Slurm, and with files of earlier builds? |
 | [eased-tests](eased-tests.md) | Were the tests that were made easier changed rightly? |
 | [chance-failures](chance-failures.md) | Why did unit tests fail now and then? |
+| [pool-of-cores](pool-of-cores.md) | How are tests that count or time kept from starving? |
 | [contradictions](contradictions.md) | Where did the manual of 3cbe8d6 contradict itself, or weaken a promise to fit a bug? |
 | [all-the-cases](all-the-cases.md) | Which of the testers' 202 cases are right, and why are the others wrong? |
 

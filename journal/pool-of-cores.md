@@ -1,0 +1,58 @@
+# Cores of their own for tests that count or time
+
+**Problem.** CI refused four of six hand-ins, and keeps no output. It ran 12 tests of `e2e` beside up to 12 of `tcfault`, several of which ran three to six jobs.
+It started 32 packages of unit tests at once while it compiled others, and installed Python beside the race detector.
+The product takes 0.6 s of silence for a lost parent. So it then recovers from faults that no test has dealt, and exact counts fail.
+
+## Options
+
+| option | verdict |
+|---|---|
+| One pool of file locks for all packages. A test pins what it starts, and the other tests keep three quarters of the cores. | An earlier try did this, and its whole CI took 1,450 s. That is reported, and was not repeated. Mock storage and many readers live in the test's own process, which would stay on the shared cores. Disks and the kernel's locks stay shared too. |
+| A low priority for the shared tests | Not built. They have real deadlines too. |
+| Admission with no pinning | Not built. A test with 260 readers would take more than its share. |
+| **Packages take turns, and each divides the machine.** | Chosen. The pool is a semaphore in one process, so it needs no file, and two runs never wait for each other. |
+
+`e2e` already ran twice: as a user, and then as root for the tests that asked. `ownCores` asks for a third pass in the same way, which costs a test one line.
+That pass starts one pinned process for each test, with its mock storage inside. About 117 tests ask for it. Subtests run at most one to a core.
+
+`tcfault` gives each job 4 cores, and five busy ones 8. Its tests that ran several scenarios in one command now run one in each subtest.
+Each must show its own fault, where their sum was matched before. Most jobs used 0.1 to 1.4 cores on average, `crawling-root` 2.2, and `reboot-members` 3.3.
+
+Unit tests are not pinned. All are compiled first, and then one package runs for every four cores. `.ci/run` installs Python beside the linters, which cannot fail by timing.
+
+## The tests that had failed by chance
+
+These runs shared the machine with other work, at a load of 40 to 300, so no core was really free. "Starved" means 3 or 12 busy loops on each of the test's cores.
+
+| test | what was seen | cause | change |
+|---|---|---|---|
+| `TestASnapshotIsLoadedWhileRanksAreHeld` | It failed 1 run of 20, and 3 of 8 starved. Ranks had started before the 41st read of 320. | See below. | 90 ranks in place of 60. Starved, it then passed 8 of 8. |
+| `TestRanksStayHeldThroughAFailureOfStorage`, and the large jobs of `TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput` | The first passed 20 of 20. | They have the same job, so probably the same. | The same. |
+| that test's `few ranks` | It passed 40 of 40. The root's estimate was 4 to 37 ms. | By the code, it is held if the estimate passes 62 ms. | Own cores. |
+| `scattered-overfull` | Its slowest call took 22.6 s, as against 22.7 s before. | Storage's limit sets that time, and not the CPU: 800 reads at 40 a second. | Own cores. Its margin stays 2.4 s. |
+| `reboot-members` | It passed once on 8 cores. | It is the busiest job. [An earlier failure](counted-copies.md) was the product's. | Own cores. |
+| `TestScatteredReadsCostAboutOneOperationAChunk`, `TestACoverIsSeenOutsideTheJobsOwnNamespace`, `TestThePrefixKeepsItsSnapshotUnderAProcessThatOutlivesItsLaunch` | Starved, they passed 10, 8 and 10 cases, with no failure. | **Not found.** | Own cores. |
+| `TestNoCallOfACrowdOnOverloadedStoragePassesTheDeadline` | It passed once. | It took the machine's first four cores, whatever else ran there. | Own cores. |
+| `TestTheREADMEsLinesReadARealEnvironmentOnlyOnce` | It passed once. | **Not found.** It asserts one fetch. | Own cores. |
+| `TestTheNodeBelowTheRootCompressesWhatNoRankWaitsFor`, and the other tests on sockets | Not run again. | A stall of 1.5 s. | None, but that less runs beside them. |
+
+**Whether a job of middle size is held rests on two stats.** The root takes their mean for the cost of an operation, but at least 2.5 ms.
+Sixty ranks with a deadline of 6 s are held if that is over 3.1 ms. Mock storage at 40 operations a second answers at once when it is idle.
+So the job is held only if the second stat queues behind the first, and a slow root would space them out. That was inferred from the code, the estimates above and the reads at the release.
+Ninety ranks are held at 2.5 ms too. The tests' assertions are the same, and `TestAJobOfMiddleSizeIsHeldOnlyIfTheFirstStatsWereSlow` now covers the estimate on a simulated clock.
+
+The product is unchanged. So on storage that serves under 400 operations a second and answers a lone stat quickly, a job of under 375 ranks may start unheld, unless `--storage-ops` is given. No error from that was seen.
+
+A wrong guess: at first I took that failure for nodes that had started too late to load anything during the hold.
+
+## The gate
+
+`HoldRead` holds the nth read, and those after it. Five tests polled for some reads and then dealt a fault, by when a stalled test could find the hold over. They now deal it at the gate.
+With one more that now waits for storage's first refusal, they ran 20 times each. The only failure was the one above.
+
+Most other sleeps in `e2e` are the length of a fault or wait for a clock. A few, such as the second before a job is suspended, can only make a slow run prove less. They stay.
+
+## Not measured
+
+The whole CI was not timed with this change on a quiet machine. `tiny-caches` needs more than the 2,500 process IDs that these runs had, so it was not seen to pass on 8 cores.
