@@ -33,4 +33,10 @@ What went is the fallback: a host that cannot serve a tree in place now fails, a
 ## Cost
 
 Of 206 tests in `e2e` that name one of these flags or follow the manual, about 60 were refused at first, since the tests' users have a further group. Nearly all had a shell as their rank, and now give `--in-place`. Real wrapper scripts need the same.
-A wrong guess: the first version refused a purged environment, whose program only the snapshot has. The launch now leaves that check to the ranks.
+The product grew by about 2,500 tokens, since the checks are new and the namespace's own code still serves wrapped ranks.
+
+## Wrong guesses
+
+- The first version refused a purged environment, whose program only the snapshot has. The launch now leaves that check to the ranks.
+- It gave a script any named code by the prefix. The parity job `sweep` edits a configuration between steps and finds it from `__file__`, and all three steps failed. With other timing they would have read an old one. A script now gets only environments, its working directory and input.
+- It took every argument in a named tree for one that gains the prefix, so `./data` read live files if it was a symlink in a project. So did a bare word for a tree that had been moved.

@@ -58,8 +58,10 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 			}
 		case p.Script > 0 && i == p.Script:
 			unlessRelocated(word, filepath.Join("/", Absolute(strings.TrimPrefix(workDir, PrefixMark), word)))
-		default:
+		case WithinAny(Spelled(workDir, value), m.Saved):
 			unlessRelocated(value, Spelled(workDir, value))
+		default:
+			paths = append(paths, value)
 		}
 	}
 	for _, name := range SearchPaths {

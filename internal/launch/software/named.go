@@ -55,7 +55,7 @@ func (f *finder) placeNamed() {
 			if why := f.whyInPlace(t); why != "" {
 				f.place(t.Real, why)
 			}
-			if !f.spec.Saved(t.Real) || !f.PrefixOnly || f.holdsCode(t, f.unmarkedCode()) {
+			if !f.isSaved(t) || f.holdsCode(t, f.unmarkedCode()) {
 				examined = append(examined, t)
 			}
 		}
@@ -73,7 +73,7 @@ func (f *finder) placeNamed() {
 
 // whyInPlace returns what the command shows to need a tree at its own path, or "".
 func (f *finder) whyInPlace(t job.Tree) string {
-	saved := f.PrefixOnly && f.spec.Saved(t.Real)
+	saved := f.isSaved(t)
 	switch {
 	case f.PrefixOnly && f.hasLaterCommands() && f.isEnvironment(t.Real):
 		return ""

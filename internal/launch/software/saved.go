@@ -18,7 +18,15 @@ func (f *finder) keepToPrefix() {
 		if !slices.ContainsFunc(f.spec.Trees, func(t job.Tree) bool { return t.Path == dir }) {
 			f.spec.Trees = append(f.spec.Trees, job.Tree{Path: dir, Real: dir})
 		}
+		if now := realPath(dir); now != dir { // it has been moved, and a symlink has its old name
+			f.spec.SavedNames = append(f.spec.SavedNames, job.Tree{Path: now, Real: dir})
+		}
 	}
+}
+
+// isSaved reports whether t is a snapshot's tree that only the prefix serves.
+func (f *finder) isSaved(t job.Tree) bool {
+	return f.PrefixOnly && job.WithinAny(t.Real, f.spec.Relocation().Saved)
 }
 
 // checkSaved puts a saved tree in place if the command would reach it by its ordinary path, and tells later steps what to check.

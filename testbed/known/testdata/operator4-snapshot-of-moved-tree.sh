@@ -18,4 +18,4 @@ cd fs/lab
 alice sh -ec 'mkdir -p project/env new; echo saved >project/env/f; sleep .3; treecache snapshot save project/env --out env.snap' || exit 2
 [ -n "$CONTROL" ] || alice sh -ec 'mv project new/; ln -s new/project project' || exit 2
 sleep 1; alice treecache snapshot diff env.snap || exit 2
-[ "$(alice treecache run -q --snapshot env.snap -- cat project/env/f)" = saved ] || { echo "BUG: no job can use the snapshot"; exit 1; }
+[ "$(alice treecache run -q --snapshot env.snap --in-place project/env -- cat project/env/f)" = saved ] || { echo "BUG: no job can use the snapshot"; exit 1; }
