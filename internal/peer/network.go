@@ -134,8 +134,7 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 		}
 		n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
 	}
-	popular := op == protocol.OpPopular && n.leader != n.self // the root sends each item to one head
-	l.Deliver(link.Delivery{Op: op, Head: protocol.EncodeID(id), ID: id, Size: size, Load: load, Dropped: again, Due: dueFor(need), Popular: popular})
+	l.Deliver(link.Delivery{Op: op, Head: protocol.EncodeID(id), ID: id, Size: size, Load: load, Dropped: again, Due: dueFor(need)})
 }
 
 // resend answers an OpDamaged. Items are sent straight from the arena, so that any number of

@@ -32,14 +32,12 @@ type Delivery struct {
 	// Due orders deliveries. Items are seldom ready in the order in which they were
 	// asked for, and a reader is held up by the oldest that it lacks.
 	Due time.Time
-	// Popular says that other peers are likely to be sent the item soon.
-	Popular bool
 }
 
 // A PartWriter is a connection that has a cheaper way to send a large item than Write.
 type PartWriter interface {
-	// WritePart writes head and then a part of d's item.
-	WritePart(head, part []byte, d *Delivery) error
+	// WritePart writes head and then a part of an item.
+	WritePart(head, part []byte) error
 }
 
 // A frame is a queued message. One that Send queued is all Head.
@@ -204,7 +202,7 @@ func (l *Link) writeFrame(w *bufio.Writer, f *frame, inParts bool) error {
 	}
 	header := append(binary.LittleEndian.AppendUint32(w.AvailableBuffer(), flags|uint32(len(head)+size)), byte(f.Op))
 	if inParts && direct != nil {
-		return direct.WritePart(append(header, head...), part, &f.Delivery)
+		return direct.WritePart(append(header, head...), part)
 	}
 	_, _ = w.Write(header) // an error sticks
 	_, _ = w.Write(head)

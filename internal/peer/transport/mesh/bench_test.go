@@ -14,13 +14,11 @@ import (
 // BenchmarkHop sends chunks from cold memory to some children over loopback, and reports the CPU of both ends.
 func BenchmarkHop(b *testing.B) {
 	for _, children := range []int{1, 7} {
-		for _, popular := range []bool{false, true} {
-			b.Run(fmt.Sprint("children=", children, "/popular=", popular), func(b *testing.B) { hop(b, children, popular) })
-		}
+		b.Run(fmt.Sprint("children=", children), func(b *testing.B) { hop(b, children) })
 	}
 }
 
-func hop(b *testing.B, children int, popular bool) {
+func hop(b *testing.B, children int) {
 	spec, l := twoNodes(b)
 	arena, room := make([]byte, 256*item.ChunkSize), make(chan struct{}, 8*children)
 	clear(arena)
@@ -43,7 +41,7 @@ func hop(b *testing.B, children int, popular bool) {
 	for i := 0; b.Loop(); i++ {
 		room <- struct{}{}
 		chunk := arena[i/children%256*item.ChunkSize:][:item.ChunkSize]
-		peers[i%children].Deliver(link.Delivery{Op: link.FirstOp, Size: len(chunk), Popular: popular, Load: func() []byte { return chunk }})
+		peers[i%children].Deliver(link.Delivery{Op: link.FirstOp, Size: len(chunk), Load: func() []byte { return chunk }})
 	}
 	b.ReportMetric((cpu()-began)/float64(b.N*item.ChunkSize), "CPU-s/GB")
 }

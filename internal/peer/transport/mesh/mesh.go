@@ -41,7 +41,6 @@ type Mesh struct {
 	addresses []job.Address
 	tls       *tls.Config
 	hello     hello
-	parcels   *parcels
 	complain  rate.Sometimes
 	uplink
 }
@@ -52,13 +51,12 @@ func New(ctx context.Context, local job.Local) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	parcels, err := newParcels(local.CacheSize)
 	return &Mesh{
-		ctx: ctx, addresses: local.Spec.Nodes, tls: config, parcels: parcels,
-		hello:    hello{protocolVersion, topology.Node(local.Node), local.Incarnation, parcels.key},
+		ctx: ctx, addresses: local.Spec.Nodes, tls: config,
+		hello:    hello{protocolVersion, topology.Node(local.Node), local.Incarnation},
 		uplink:   uplink{ignoredUntil: map[topology.Node]time.Time{}},
 		complain: rate.Sometimes{First: 3, Interval: time.Minute},
-	}, err
+	}, nil
 }
 
 // Listen returns a listener for Accept, which may be in another process.

@@ -28,7 +28,7 @@ func twoNodes(t testing.TB) (job.Spec, net.Listener) {
 }
 
 func start(t testing.TB, spec job.Spec, node int) *Mesh {
-	m, err := New(t.Context(), job.Local{Spec: &spec, Node: node, CacheSize: 1 << 30, Incarnation: uint64(100 + node)})
+	m, err := New(t.Context(), job.Local{Spec: &spec, Node: node, Incarnation: uint64(100 + node)})
 	require.NoError(t, err)
 	return m
 }
@@ -134,7 +134,7 @@ func TestARecordPassesOnlyUnchangedOnceAndOneWay(t *testing.T) {
 	}
 }
 
-func TestAPopularItemIsSealedOnceForAllPeers(t *testing.T) {
+func TestALargeItemReachesEachPeerWhole(t *testing.T) {
 	spec, l := twoNodes(t)
 	const peers = 3
 	sent, got := bytes.Repeat([]byte("private"), item.ChunkSize/7), make(chan []byte, peers)
@@ -145,49 +145,9 @@ func TestAPopularItemIsSealedOnceForAllPeers(t *testing.T) {
 	for range peers {
 		p, err := m.Dial(1)
 		require.NoError(t, err)
-		p.Deliver(link.Delivery{Op: link.FirstOp, Head: []byte("head"), Size: len(sent), Popular: true, Load: func() []byte { return sent }})
+		p.Deliver(link.Delivery{Op: link.FirstOp, Head: []byte("head"), Size: len(sent), Load: func() []byte { return sent }})
 	}
 	for range peers {
 		require.True(t, bytes.Equal(slices.Concat([]byte("head"), sent), <-got))
-	}
-	m.parcels.mu.Lock()
-	defer m.parcels.mu.Unlock()
-	require.Len(t, m.parcels.bySource, 4)
-	require.EqualValues(t, 4, m.parcels.nonce[0])
-}
-
-func TestAParcelThatASlowPeerStillHasIsNotOverwritten(t *testing.T) {
-	all, err := newParcels(0)
-	require.NoError(t, err)
-	popular := &link.Delivery{Popular: true}
-	first := all.borrow(popular, []byte("first"))
-	nonce := first.nonce
-	require.Nil(t, all.borrow(popular, []byte("second")))
-	first.users.Add(-1)
-	require.NotEqual(t, nonce, all.borrow(popular, []byte("second")).nonce)
-}
-
-func TestAParcelIsHiddenAndPassesOnlyUnchangedInItsOwnPlace(t *testing.T) {
-	const head, body = lengthSize + tagSize + 1, len("private") + tagSize
-	for name, spoil := range map[string]func(first, second []byte){
-		"":         func(_, _ []byte) {},
-		"changed":  func(_, second []byte) { second[len(second)-1] ^= 1 },
-		"unmarked": func(_, second []byte) { second[head+lengthSize-1] = 0 },
-		"repeated": func(first, second []byte) { copy(second[head:], first[head:]) },
-		"replaced": func(first, second []byte) { copy(second[len(second)-body:], first[len(first)-body:]) },
-	} {
-		from, to, wire := wired(t)
-		for _, part := range []string{"private", "secrets"} {
-			require.NoError(t, from.WritePart([]byte(" "), []byte(part), &link.Delivery{Popular: true}))
-		}
-		require.NotContains(t, wire.String(), "private")
-		spoil(wire.Bytes()[:wire.Len()/2], wire.Bytes()[wire.Len()/2:])
-		got, err := io.ReadAll(to)
-		if name == "" {
-			require.Equal(t, " private secrets", string(got))
-			continue
-		}
-		require.ErrorIs(t, err, link.ErrProtocol, name)
-		require.Equal(t, " private ", string(got), name)
 	}
 }

@@ -54,15 +54,13 @@ func TLSConfig(key job.Key) (*tls.Config, error) {
 }
 
 // protocolVersion changes whenever nodes of two releases could misread each other.
-const protocolVersion = 10
+const protocolVersion = 11
 
 // hello is what each end says first.
 type hello struct {
 	Version     uint32
 	Node        topology.Node
 	Incarnation uint64
-	// Parcels is the key of the sender's parcels.
-	Parcels key
 }
 
 // handshake has both ends prove the job's key.
@@ -71,7 +69,7 @@ func (m *Mesh) handshake(conn net.Conn, dialled bool) (_ *secured, err error) {
 	if dialled {
 		side, ours, theirs = tls.Client, theirs, ours
 	}
-	s := &secured{Conn: conn, socket: bufio.NewReader(conn), parcels: m.parcels, theirs: m.parcels.AEAD} // until its hello
+	s := &secured{Conn: conn, socket: bufio.NewReader(conn)}
 	session := side(unhurried{conn, s.socket}, m.tls)
 	if err := session.Handshake(); err != nil {
 		return nil, err
@@ -110,9 +108,6 @@ func (m *Mesh) greet(conn net.Conn, dialled bool) (_ *Peer, err error) {
 	}
 	if theirs.Version != protocolVersion || theirs.Node < 0 || int(theirs.Node) >= len(m.addresses) {
 		return nil, fmt.Errorf("%w: it runs another release or has another host list", link.ErrProtocol)
-	}
-	if secure.theirs, err = newGCM(theirs.Parcels[:]); err != nil {
-		return nil, err
 	}
 	keep()
 	p := &Peer{Link: link.New(m.ctx, secure), Node: theirs.Node, Incarnation: theirs.Incarnation}
