@@ -45,9 +45,6 @@ type Config struct {
 	SnapshotsFit bool
 	// Cores is how many may fill the page cache at a time, for each urgency.
 	Cores int
-	// Pages, unless nil, lets a replay drop pages that all ranks have passed. Ranks then counts those that are running.
-	Pages PageCache
-	Ranks func() int
 	// Ask starts to get an item that belongs to no file. It does not wait.
 	Ask func(item.Key)
 	// Prove waits until the remembered files among some of the trace's uses have been checked. It takes no fetch.
@@ -74,7 +71,6 @@ type Plan struct {
 	imports      *imports.Follower
 	pipes        [item.Urgencies]pipe
 	replay       atomic.Pointer[replay]
-	touch        touchMeter
 	// dirs holds the *directory of each path that has been found to be one.
 	dirs sync.Map
 	// sought holds the names of libraries, each of which the loader too loads once.
@@ -276,8 +272,6 @@ type file struct {
 	// filled is what a step has put in the page cache, where reads are not seen.
 	filled []trace.Range
 	read   atomic.Int64 // bytes
-	// unmapped says that its start has shown it to be no program or library, whose pages ranks touch for as long as they run.
-	unmapped atomic.Bool
 }
 
 func (f *file) path() string { return path.Join(f.dir.path, f.name) }
@@ -288,9 +282,6 @@ func (f *file) ReadAt(ctx context.Context, p []byte, off int64) error {
 		return f.Node.ReadAt(ctx, p, off)
 	}
 	plan.Recorder.Read(f.dir.record(f.name), trace.Range{Offset: off, Length: int64(len(p))})
-	if r := plan.replay.Load(); r != nil && byRank(ctx) {
-		r.recycler.atRead(f)
-	}
 	plan.reading(ctx, f, int64(len(p)))
 	err := f.Node.ReadAt(ctx, p, off)
 	if err == nil && off == 0 && f.filled == nil {

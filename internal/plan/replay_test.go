@@ -59,12 +59,22 @@ func TestOnlySavedStepsRunFarAheadOfTheWarmer(t *testing.T) {
 }
 
 func TestAStalledWarmerHoldsRanksAtFewOfASnapshotsGates(t *testing.T) {
-	inLongLaunch(t, func(l *longLaunch) {
-		l.plan.Start(stalled{l.world})
-		l.plan.Replay(l.readWhole())
+	inWorld(t, func(w *world) {
+		steps := w.files("/sw", 80, stepBytes)
+		var r trace.Recorder
+		for _, p := range steps {
+			w.content[p] = "data"
+			r.Read(r.Found(path.Dir(p), path.Base(p)), trace.Range{Length: stepBytes})
+		}
+		w.recorder = new(trace.Recorder)
+		w.start(job.Spec{SavedDirs: []string{"/sw"}})
+		w.plan.Start(stalled{w})
+		w.plan.Replay(r.Trace())
 		synctest.Wait()
 		began := time.Now()
-		l.walk(1, l.steps...)
+		for _, p := range steps {
+			w.stat(p)
+		}
 		assert.Equal(t, firstSteps*longestHold, time.Since(began))
 	})
 }

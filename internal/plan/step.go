@@ -8,7 +8,6 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/plan/agenda"
-	"kestrel.example/treecache/internal/plan/loader"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/view"
 )
@@ -147,10 +146,7 @@ func (p *Plan) store(ctx context.Context, pieces []piece) {
 	defer buf.Release()
 	for _, c := range pieces {
 		if c.blank != nil && c.blank.Wanted() && c.file.ReadAt(ctx, buf[:c.Length], c.Offset) == nil {
-			if c.Offset == 0 {
-				c.file.unmapped.Store(!loader.Loads(buf[:c.Length]))
-			}
-			p.touch.store(c.blank, buf[:c.Length], c.Offset)
+			c.blank.Store(buf[:c.Length], c.Offset)
 		}
 	}
 }

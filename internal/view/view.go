@@ -56,13 +56,3 @@ const KernelRead = 128 << 10
 // Ranks may come to wait for such a request, so it is as urgent as theirs. But it shows
 // nothing of what they use.
 type WarmerKey struct{}
-
-// AgainKey is the key under which a lookup's context holds the *bool that AskAgain sets.
-type AgainKey struct{}
-
-// AskAgain keeps the kernel from remembering the name that a lookup finds.
-func AskAgain(ctx context.Context) {
-	if again, ok := ctx.Value(AgainKey{}).(*bool); ok {
-		*again = true
-	}
-}

@@ -184,9 +184,6 @@ func (c caller) showsEnviron() bool {
 
 func (c caller) start() Start { return c.startFrom(c.file) }
 
-// AgeOf returns no less than the time since a process started, or 0 if that is not known.
-func AgeOf(pid int) time.Duration { return caller(pid).age() }
-
 // StartOf returns how a process was started. It waits for as long as /proc does.
 func StartOf(pid int) Start { return caller(pid).startFrom(caller(pid).read) }
 

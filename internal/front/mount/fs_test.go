@@ -205,20 +205,3 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 func (*stub) List(context.Context) (item.Listing, error) { return nil, nil }
 
 const patience = 25 * time.Second
-
-// A gated directory wants to hear of each use of its names.
-type gated struct{ *stub }
-
-func (g gated) Lookup(ctx context.Context, name string) (view.Node, error) {
-	view.AskAgain(ctx)
-	return g.stub.Lookup(ctx, name)
-}
-
-func TestAViewCanKeepTheKernelFromRememberingAName(t *testing.T) {
-	dir := &stub{children: map[string]*stub{"x": {entry: item.Entry{Mode: syscall.S_IFREG}}}}
-	kept, _ := lookup(fileSystemOf(dir), "x")
-	assert.EqualValues(t, forever, kept.EntryValid)
-	fleeting, _ := lookup(fileSystemOf(gated{dir}), "x")
-	assert.NotZero(t, fleeting.NodeId)
-	assert.Zero(t, fleeting.EntryValid)
-}

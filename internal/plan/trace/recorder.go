@@ -28,8 +28,7 @@ type Recorder struct {
 	dirs   map[string]int
 	places map[Name]Place
 	// names counts those in trace.
-	names  int
-	reread bool
+	names int
 	// repeats are of the earlier trace. They are copied only if a new one is made, which most launches spare.
 	earlier *Trace
 	repeats []repeat
@@ -89,16 +88,6 @@ func (r *Recorder) Read(file Place, ranges ...Range) {
 	r.trace.Uses[file].add(ranges)
 }
 
-// Reread notes that ranks have come back to the file at a place, which the next launch must hear of.
-func (r *Recorder) Reread(file Place) {
-	if r == nil || file == Unrecorded {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.trace.Uses[file].Reread, r.reread = true, true
-}
-
 func (u *Use) add(ranges []Range) {
 	if u.Read = append(u.Read, ranges...); len(u.Read) == cap(u.Read) {
 		u.Read = merge(u.Read)
@@ -155,8 +144,8 @@ func (r *Recorder) IsNew() bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.reread || r.names <= r.repeated/share {
-		return r.reread
+	if r.names <= r.repeated/share {
+		return false
 	}
 	all, repeated := r.withRepeats() // ranks are seen to use some of those names too
 	return all.names-repeated > all.names/share
@@ -184,7 +173,7 @@ func (r *Recorder) copy(t *Trace, uses []Use) (names int) {
 			if file := r.found(t.Dirs[u.Dir], u.Base); file != Unrecorded {
 				own := &r.trace.Uses[file]
 				own.add(u.Read)
-				own.Unsure, own.Reread = own.Unsure || u.Unsure, own.Reread || u.Reread
+				own.Unsure = own.Unsure || u.Unsure
 			}
 		}
 		for dir, base := range t.Misses(u) {
@@ -204,7 +193,7 @@ func (r *Recorder) Trace() *Trace {
 	t := &Trace{Dirs: slices.Clone(r.trace.Dirs)}
 	seed, seen := maphash.MakeSeed(), make(map[uint64]bool, r.names)
 	for _, u := range r.trace.Uses {
-		once := Use{Name: u.Name, Read: merge(slices.Clone(u.Read)), Unsure: u.Unsure, Reread: u.Reread}
+		once := Use{Name: u.Name, Read: merge(slices.Clone(u.Read)), Unsure: u.Unsure}
 		for dir, base := range t.Misses(u) {
 			if hash := maphash.Bytes(seed, base) + uint64(dir); !seen[hash] {
 				seen[hash], once.missed = true, Name{dir, string(base)}.append(once.missed)

@@ -43,8 +43,6 @@ type Use struct {
 	Read []Range
 	// Unsure says that nothing shows whether the file was read.
 	Unsure bool
-	// Reread says that ranks came back to the file after they had all passed it.
-	Reread bool
 	// missed is packed, since a search misses ten names for each that it finds.
 	missed wire.Writer
 }
@@ -91,16 +89,13 @@ func (t *Trace) readName(r *wire.Reader) (dir int, base []byte) {
 	return dir, base
 }
 
-const unsureFlag, rereadFlag = 1, 2
+const unsureFlag = 1
 
-func (u Use) flags() (flags uint64) {
+func (u Use) flags() uint64 {
 	if u.Unsure {
-		flags |= unsureFlag
+		return unsureFlag
 	}
-	if u.Reread {
-		flags |= rereadFlag
-	}
-	return flags
+	return 0
 }
 
 // Encode returns t as Decode reads it.
@@ -138,7 +133,7 @@ func Decode(packed []byte) *Trace {
 	for len(t.Dirs) > 0 && r.More() {
 		dir, base := t.readName(r)
 		missed, flags := r.Bytes(), r.Uint()
-		u := Use{Name: Name{dir, string(base)}, missed: missed, Unsure: flags&unsureFlag != 0, Reread: flags&rereadFlag != 0}
+		u := Use{Name: Name{dir, string(base)}, missed: missed, Unsure: flags&unsureFlag != 0}
 		for range r.Count() {
 			u.Read = append(u.Read, Range{int64(r.Below(longestFile)), int64(r.Below(longestFile))})
 		}

@@ -15,7 +15,7 @@ func (t *Trace) Within(keep func(dir string) bool) *Trace {
 	for _, u := range t.Uses {
 		var left Use
 		if kept[u.Dir] {
-			left = Use{Name: u.Name, Read: u.Read, Unsure: u.Unsure, Reread: u.Reread}
+			left = Use{Name: u.Name, Read: u.Read, Unsure: u.Unsure}
 		}
 		for dir, base := range t.Misses(u) {
 			if kept[dir] {
