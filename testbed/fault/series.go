@@ -168,7 +168,8 @@ func (s *series) between(ctx context.Context, round int) (err error) {
 
 // launch runs a job on each of the clusters at once. Only the first has faults.
 func (s *series) launch(ctx context.Context, jobs []*run) error {
-	flags := []string{"--software", filepath.Join(rig.Storage, software.Top)}
+	top := filepath.Join(rig.Storage, software.Top)
+	flags := []string{"--software", top, "--in-place", top} // it has too many files to be checked for RPATHs
 	if s.Saved {
 		flags = []string{"--snapshot", s.snapshot}
 		_ = s.rng.IntN(3) // the faults that a seed stands for depend on this draw
