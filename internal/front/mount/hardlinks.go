@@ -37,13 +37,19 @@ func (n *inode) noteLink(l hardLink) {
 
 // readAt reads n, which is file by its first name.
 func (n *inode) readAt(ctx context.Context, file view.Node, p []byte, off int64) error {
-	err := file.ReadAt(ctx, p, off)
+	return n.byAnyName(ctx, file, func(_ *inode, file view.Node) error { return file.ReadAt(ctx, p, off) })
+}
+
+// byAnyName calls use for n, which is file by its first name, and then for its other names while one of them may do better.
+func (n *inode) byAnyName(ctx context.Context, file view.Node, use func(name *inode, file view.Node) error) error {
+	err := use(n, file)
 	for _, l := range slices.Backward(n.otherLinks()) { // the latest is likeliest to have a fetch left
 		if !errors.Is(err, item.ErrSpent) && errno(err) != syscall.ESTALE {
 			break
 		}
-		if file, err = (&inode{parent: l.parent, name: l.name}).find(ctx); err == nil {
-			err = file.ReadAt(ctx, p, off)
+		name := &inode{parent: l.parent, name: l.name}
+		if file, err = name.find(ctx); err == nil {
+			err = use(name, file)
 		}
 	}
 	return err

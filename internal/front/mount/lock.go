@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
 )
 
 // SetLk answers flock. An exclusive lock could bind only this mount, so it is refused, and shared ones then never conflict.
@@ -20,7 +21,7 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	w := fs.begin(&in.InHeader)
 	file, err := w.inode.find(w)
 	if err == nil && file.Entry().Size > 0 {
-		err = fs.Unlocked(w, w.inode.path())
+		err = w.inode.byAnyName(w, file, func(name *inode, _ view.Node) error { return fs.Unlocked(w, name.path()) })
 	}
 	if w.finish(err, item.Entry{}); err != nil {
 		return fs.fail(w.question, err)

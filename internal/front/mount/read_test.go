@@ -48,6 +48,22 @@ func TestAHardLinkThatHasMovedLeavesTheOthersReadable(t *testing.T) {
 	assert.Equal(t, fuse.Status(syscall.ESTALE), code)
 }
 
+func TestAHardLinkThatHasMovedLeavesTheOthersTheirSharedLock(t *testing.T) {
+	entry := item.Entry{Mode: syscall.S_IFREG, Size: 1, Ino: 5, Nlink: 2, Ctime: item.Timestamp{Nsec: 1}}
+	for unmoved, want := range map[string]fuse.Status{"/b": fuse.OK, "": fuse.Status(syscall.ESTALE)} {
+		fs := fileSystemOf(&stub{children: map[string]*stub{"a": {entry: entry}, "b": {entry: entry}}})
+		fs.Unlocked = func(_ context.Context, file string) error {
+			if file == unmoved {
+				return nil
+			}
+			return &item.Refusal{Errno: syscall.ESTALE}
+		}
+		lookup(fs, "a")
+		b, _ := lookup(fs, "b")
+		assert.Equal(t, want, fs.SetLk(nil, &fuse.LkIn{InHeader: fuse.InHeader{NodeId: b.NodeId}, Lk: fuse.FileLock{Typ: syscall.F_RDLCK}}))
+	}
+}
+
 func TestACallThatUsesAMappingTellsWhichPagesItNeeds(t *testing.T) {
 	page := uint64(os.Getpagesize())
 	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
