@@ -31,3 +31,14 @@ func TestAReaderGetsNoLockOnAFileThatAWriterHasLeftUnfinished(t *testing.T) {
 	require.NoError(t, os.WriteFile(dir+"/done", []byte("other bytes"), 0o644))
 	assert.NoError(t, lock(1, "done"), "the first answer holds for the whole job")
 }
+
+// The save could not test the lock of such a file, which comes from live storage.
+func TestAReaderGetsNoLockOnALockedFileThatASnapshotLeavesOut(t *testing.T) {
+	p := newGroupTree(t, `mkdir licensed; for f in key licensed/f licensed/done saved; do echo old >$f; done
+		chgrp $GROUP key licensed; chmod o= key licensed`)
+	p.saveOutsideGroup().ok(t)
+	for _, name := range []string{"key", "licensed/f", "saved"} {
+		require.NoError(t, unix.Flock(openFD(t, p.dir+"/"+name), unix.LOCK_EX))
+	}
+	assert.Equal(t, "licensed/done\nsaved\n", p.launch("for f in key licensed/f licensed/done saved; do flock -s $f echo $f; done").stdout)
+}

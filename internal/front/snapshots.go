@@ -48,6 +48,16 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 	return root, snapshots, nil
 }
 
+// isSaved reports whether a file's bytes come from one of graft's snapshots. Its save has tested the file's lock.
+func isSaved(snapshots []*image.Snapshot, file string) bool {
+	for _, s := range slices.Backward(snapshots) {
+		if job.Within(file, s.Dir()) {
+			return !s.LeavesOut(file)
+		}
+	}
+	return false
+}
+
 // warnOfSize warns of snapshots that do not fit the job's caches.
 func warnOfSize(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	for _, s := range snapshots {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/image/format"
@@ -19,6 +20,19 @@ type unsaved struct {
 	view.Node
 	snapshot *Snapshot
 	path     string
+}
+
+// LeavesOut reports whether name, which is in the saved directory, is or lies below what was closed to the saver.
+func (s *Snapshot) LeavesOut(name string) bool {
+	dir := 0
+	for step := range strings.FieldsFuncSeq(strings.TrimPrefix(name, s.Dir()), func(r rune) bool { return r == '/' }) {
+		child, found := s.manifest.Child(dir, step)
+		if !found || s.manifest.Record(child).Denied != 0 {
+			return found
+		}
+		dir = child
+	}
+	return false
 }
 
 // live returns what storage has for n, which was closed to the saver.

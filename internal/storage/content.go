@@ -43,7 +43,7 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 	if p := r.pinned.pins[key.Path]; p.entry.Inline && Same(p.entry, file) && offset == 0 {
 		return item.Answer{Body: buf[:copy(buf, p.content)]}, nil
 	}
-	got, size := extent{buf: buf, offset: offset}, int(min(file.Size-offset, length))
+	got, size := extent{buf: buf, offset: offset, more: offset+length < file.Size}, int(min(file.Size-offset, length))
 	err := c.run(key, func() error {
 		if !file.IsFile() || size <= 0 {
 			return hopeless{errors.New("there is no such chunk")}
@@ -94,6 +94,8 @@ type extent struct {
 	buf    []byte
 	offset int64
 	n      int
+	// more says that the file goes on after the range.
+	more bool
 	// ended says that storage reported the end of the file at n.
 	ended bool
 	// doubted says that such a report has been wrong once.
@@ -113,6 +115,11 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 		fd, err := h.data()
 		if err != nil {
 			return c.failed("open", h, err)
+		}
+		if c.config.TestsLocks && !got.more && got.n == 0 {
+			if err := c.testLock(fd, h.path, unix.EWOULDBLOCK); err != nil {
+				return err
+			}
 		}
 		if err := c.spend(); err != nil {
 			return err

@@ -20,17 +20,25 @@ func (c *call) unlocked(path string, file item.Entry) error {
 	if err != nil {
 		return c.failed("open", h, err)
 	}
-	if err := c.spend(); err != nil {
+	if err := c.testLock(fd, path, unix.ESTALE); err != nil {
 		return err
 	}
-	// Any other failure says that this storage has no locks, for a writer either.
-	if errors.Is(unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
-		return refuse(unix.ESTALE, "%q is locked by a process that may be writing it; close it there, and start the job again", path)
-	}
-	_ = unix.Flock(fd, unix.LOCK_UN) // or else it ends with the descriptor
 	st, err := c.settled(h)
 	if err == nil && st.Ctime != file.Ctime {
 		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
 	}
 	return err
+}
+
+// testLock takes a shared lock on fd and lets it go. If a writer has the lock, it returns a refusal with that errno.
+func (c *call) testLock(fd int, path string, locked unix.Errno) error {
+	if err := c.spend(); err != nil {
+		return err
+	}
+	// Any other failure says that this storage has no locks, for a writer either.
+	if errors.Is(unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return refuse(locked, "%q is locked by a process that may be writing it; close it there, and start again", path)
+	}
+	_ = unix.Flock(fd, unix.LOCK_UN) // or else it ends with the descriptor
+	return nil
 }

@@ -54,6 +54,8 @@ type Config struct {
 	Timed func(point string, took time.Duration)
 	// Checked are files whose readers verify each byte, so that no other tree's can pass for theirs.
 	Checked []string
+	// TestsLocks has the read of a file's last bytes refused with EWOULDBLOCK while a writer has the file locked.
+	TestsLocks bool
 	// Removals, if set, is shared with the job's earlier and later Readers.
 	Removals Removals
 }

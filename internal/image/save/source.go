@@ -34,7 +34,7 @@ type source struct {
 
 // newSource returns one that is to be closed, and whose ctx is to end.
 func newSource(ctx context.Context, dir string, pins []string, s Storage, progress *Progress) *source {
-	config := storage.Config{Skew: s.Skew, OpsPerSecond: s.Ops}
+	config := storage.Config{Skew: s.Skew, OpsPerSecond: s.Ops, TestsLocks: true}
 	config.Instant, config.Pinned = storage.Take(pins, config)
 	src := &source{
 		Reader: storage.NewReader(config),
