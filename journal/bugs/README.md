@@ -954,4 +954,5 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`order-file-with-cr-loses-lines`](order-file-with-cr-loses-lines.md) | An order file with bare CR line ends keeps only its first line |
 | limit | [`probe-refuses-other-jobs-write`](probe-refuses-other-jobs-write.md) | A launch's probe of the quota can refuse a write of the same user's outside that launch |
 | fixed | [`writers-lock-unseen`](writers-lock-unseen.md) | A reader gets zeros from an HDF5 file that a writer has locked, where storage refuses it |
-| open | [`snapshot-keeps-locked-file`](snapshot-keeps-locked-file.md) | A snapshot that is saved while a writer has a file locked serves it to readers that lock |
+| fixed | [`snapshot-keeps-locked-file`](snapshot-keeps-locked-file.md) | A snapshot that is saved while a writer has a file locked serves it to readers that lock |
+| fixed | [`lock-takes-other-links-error`](lock-takes-other-links-error.md) | A shared lock on an unchanged file gives ESTALE because the directory of another hard link to it was renamed |

@@ -10,3 +10,5 @@ Case: `brief-outage-becomes-missing`. Group: `weak-proof`. Status: limit.
 **Why it is a limit.** The server itself says that the file does not exist, and its directory has its old stamps before and after. That is all that a true miss shows. Promise 4 forbids changing the answer later.
 
 Run again, the script left 64 files missing, and 48 at 57faf446. One more run, beside seven other scripts on a crowded machine, gave no verdict: its job exited 137, and the cause was not found.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -13,3 +13,5 @@ It is the rest of [`git-takes-files-for-changed`](git-takes-files-for-changed.md
 | `lfs.storage` in a writable directory | It worked, but the filter copied the large file there, as each rank would. As a variable it would also divert the objects of a commit in any live repository, and a launch with no flag may rewrite no variable. |
 
 A later time for the index would be an invented answer, and could hide a real change. No launch can be refused for this, since nothing shows that a program will run git.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -17,3 +17,5 @@ a cancelled rank that was saving its work was refused, so was a rank of a step w
 
 **Why no rule passes both.** In the case and in those three jobs, a wrapped rank that has outlived the command of `run` calls `treecache run`. The one wants a new view, and the others need the view that they are in.
 Only the script's purpose differs. The rank keeps one view for its whole life, which is what promise 1 says.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

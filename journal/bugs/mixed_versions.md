@@ -18,3 +18,5 @@ Only a read before the instant could tell them apart, and the files that a job w
 
 **Tried and wrong.** The root syncs such a file already, which makes the next store stamp it only if the sync reaches the writer's kernel. Refusing every file that
 changed in the last 35 s would fail each job whose input has just been made.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

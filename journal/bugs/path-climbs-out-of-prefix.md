@@ -14,3 +14,5 @@ Case: `path-climbs-out-of-prefix`. Section: 5. Status: limit.
 
 **Tried and wrong.** Nor can it be detected: the node's counts of lookups and misses were the same before and after such a path had failed.
 To put the prefix some levels down in the mount was dropped unbuilt. It would catch only that many `..`, by invented directories, and would move the prefix that jobs have saved.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

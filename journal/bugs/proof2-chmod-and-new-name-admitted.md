@@ -20,3 +20,5 @@ The other answer was built too: `ESTALE` for every directory that has changed be
 unreadable and failed the job, and six of the proof's tests failed, `TestOutputBesideAScriptLeavesOldFilesReadable` among them. It was not kept.
 
 Nothing narrower exists. A closed directory that was opened and given a name, and an open one that was given the same name, showed the same mode, links, size, blocks and times.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

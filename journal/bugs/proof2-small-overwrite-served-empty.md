@@ -39,3 +39,5 @@ fetches ahead, so that would fail a job for writing to its own empty log.
 **Why it is a limit.** Between the truncation and its stamp, the file has every attribute of an old empty one, for as long as the writer is stalled. Four ways to wait for that writer were tried above, and none works through such a server.
 
 **The script** now has sparse files, and showed the bug in 2 of 2 runs, at each of the 3 files that it read. With full files of 40 KB it showed in none of 3 runs, one of them of 57faf446. With 400 KB, which was its control, 2 of 2,606 files were empty.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -11,3 +11,5 @@ Case: `salloc-exits-0-after-cache-ends-job`. Group: `verdict`. Status: limit.
 The site's `SrunEpilog` does run on the login node, but only after an `srun`. It would have to ask Slurm after every step of every job, and then kill a process that may be the user's own shell. That was not built.
 
 **Test.** `testbed/known/testdata/salloc-exits-0-after-cache-ends-job.sh` shows it.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -12,3 +12,5 @@ and a client cannot measure it: its own writes go through that server, which the
 To refuse all unknown FUSE storage would refuse the honest ones too.
 
 **Test.** The script showed it in each of two runs, and its control gave `ESTALE`.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof. The only refusal left is that of all FUSE storage of unknown type.

@@ -11,3 +11,5 @@ Case: `short_read`. Section: 12. Status: limit.
 **Fix.** None is possible in a FUSE server, which is asked for a read's parts one by one and is not told where the call ends. The job does fail, and the next read gives the error.
 
 **Tried and wrong.** A build that opened every file for direct I/O gave up the page cache that ranks share, and was short all the same: 1,048,528 bytes of 64 MiB, with no error. To kill the reader would stop a rank sooner, but would also kill the many programs that read again and get the error.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -10,3 +10,5 @@ Case: `swap-with-marker-before-any-subdirectory`. Group: `weak-proof`. Status: l
 **Not built.** A file as the witness. It would take a forced lookup a fetch wherever a job writes beside its script, and would not outlast a root either.
 
 **Why it is a limit.** mergerfs itself is [refused](../file-system-table.md), but an export hides the type. A root that has seen nothing below the directory finds the same number, and the same two new stamps, as after a job has made its output there. Whatever refuses the one refuses the other. That was [built, and failed plain jobs](proof2-chmod-and-new-name-admitted.md).
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

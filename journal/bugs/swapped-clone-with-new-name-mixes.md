@@ -10,3 +10,5 @@ Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: limit.
 **Not fixed.** No stat tells the two apart, and to refuse both would fail every job that writes above its input. [A witness](swap-then-marker-mixes-again.md) cannot, since a clone copies the stamps of all that it has not changed. The same holds for a directory that is swapped, put back and given a name, all within one fetch.
 
 **Why it is a limit.** The swap comes after ranks have started, and the export has the type of any other. So there is nothing to refuse at the launch either.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -14,3 +14,5 @@ Case: `two-copies`. Section: 12. Status: limit.
 An `LD_AUDIT` library could rewrite the name. That was not built: it takes C, and a variable in every rank, which rule 4 bars.
 
 **At a centre.** It shows with only the prefix too, unless the environment was made under the prefix.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -8,3 +8,5 @@ Case: `unseen-writeback-fuse-mixes`. Group: `weak-proof`. Status: limit.
 **Tried.** Two mounts, with and without that cache, were compared for a sign that needs no write. Their rows in `mountinfo`, their settings in `/sys/class/bdi`, `stat`, `statfs` and `lsattr` did not tell them apart. To refuse all FUSE storage that the user cannot write would fail right jobs.
 
 **Why it is a limit.** The kernel answers even a forced `stat` with the times that it first saw, so the overwritten file looks just like one at rest on an honest read-only mount. Neither the command nor the table of mounts shows the case, so it cannot be refused alone.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -18,6 +18,6 @@ The answer is an item and goes in the ledger, so all nodes get the same one for 
 
 A file that is locked for a moment, just when the root asks, fails the job, and a blocking `flock` does not wait for it. So does a file that is cached, then changed, and only then first locked: storage does not remember who held it at the instant.
 
-**What is left.** The root sees only the locks that storage shares between machines, as a reader would. `fcntl`'s locks are not tested. [Nor is a saved snapshot](snapshot-keeps-locked-file.md).
+**What is left.** The root sees only the locks that storage shares between machines, as a reader would. `fcntl`'s locks are not tested. A saved file is [tested by its save](snapshot-keeps-locked-file.md).
 
 **Test.** `TestAReaderGetsNoLockOnAFileThatAWriterHasLeftUnfinished`. With real HDF5 the reader was refused, and got the right sum once the writer had closed the file.
