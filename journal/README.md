@@ -307,6 +307,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |
 | [eight-machines-third](eight-machines-third.md) | What does the third set of changes come to on separate machines? | |
 | [many-machines](many-machines.md) | Does the whole launch hold on 125 machines? | |
+| [where-the-time-goes](where-the-time-goes.md) | Where does the time go in the main job, on 499 machines? | |
 
 ## Launching
 

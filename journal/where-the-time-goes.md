@@ -1,7 +1,69 @@
 # Where does the time go in the main job?
 
-The main job is a first launch from live storage: the full stack, and then 200 GB in shards. It has never run on more than 16 machines in that form.
+The main job is a first launch from live storage: the full stack, and then 200 GB in shards. In that form it had never run on more than 16 machines.
 One machine cannot say what each machine waits for, since its nodes share cores, memory and loopback.
 
 **The question for a cluster:** at the largest size that can be borrowed, which phase takes the time, what do machines do meanwhile, and why are the last ones last?
-Three machines first try the commands, so that the large cluster is held only for the run itself.
+Three machines first tried the commands, so that the large cluster was held only for the run itself.
+
+## The run
+
+This is **one run** of 5fe1d65d, which has the first form of [the shared looks](shared-looks.md). The files have their full size, but **the job has 499 machines, and not 9,600**:
+512 were asked for, 500 was the most on offer, and one serves storage. They are virtual, with 4 cores and 16 GiB, and each has one node and 4 ranks.
+Their traffic goes through tunnels that use those cores, and their processors differ by up to a factor of 2.
+
+    tcbench machine ... --ranks 4 --compute --seed 61 --workload launch-parts --size full --input-bytes 200GB --method floor,live --json runs.json
+    tcbench phases runs.json
+
+**It took 546 s. The limit is 221 s, so the ratio is 2.46.** The limit is the slowest resource with all else free:
+
+| resource | counted as | seconds |
+|---|---|---|
+| the root's link | what other machines need, with software at a third of its size, at the 901 MB/s that plain TCP had just carried from the root to 32 others | **221** |
+| storage | the fewest sound operations, 319,530, at 2,000 a second | 160 |
+
+Storage served 370,443 operations. All 80 million files that ranks read were right, no call failed, and nothing was fetched twice.
+The benchmark marked the run as failed all the same, since one node took over 20 s to stop afterwards. It logged nothing, and that was not traced.
+
+| | input is preloaded, and ranks are held | ranks load the software | ranks read their shards |
+|---|---|---|---|
+| half of the machines had finished, s | 374.9 | 470.8 | 488.8 |
+| 90% | 375.0 | 477.2 | 499.4 |
+| the last | 375.2 | 516.5 | 545.5 |
+| **the long tail** | 0.2 | **39.3** | **46.2** |
+| a miss: typical; slowest 1% | | 7 µs; 0.46 ms | |
+| an open | | 7 µs; 50 ms | 41 µs; 42 ms |
+| a read | | 14 µs; 1.3 ms | 1.6 ms; 200 ms |
+| ranks' time in calls | none has started | 63% opens, 20% misses, 13% reads | 96% reads, 3% opens |
+| storage's operations a second, of 2,000 | 575 | 1,508 | 10 |
+| **the root's cores, up to the 90%** | | | |
+| computing: ranks; the cache | 0%; 27% | 7%; 39% | 5%; 30% |
+| sending, and the rest | 37% | 27% | 37% |
+| waiting for the disk; taken by the host; idle | 0%; 13%; 23% | 1%; 8%; 18% | 11%; 5%; 12% |
+| MB/s out, of 901 | 527 | 100 | 66 |
+| **the other machines' cores** | | | |
+| computing: ranks; the cache | 0%; 1% | 8%; 27% | 3%; 14% |
+| sending, and the rest | 2% | 6% | 15% |
+| waiting for the disk; taken by the host; idle | 0%; 4%; **93%** | 5%; 12%; **42%** | **36%**; 15%; 18% |
+| MB/s out; in | 2; 3 | 23; 23 | 57; 68 |
+| **what they waited for** | the root's machine | files that storage had yet to serve | the replicas' disks |
+| **why the last were last** | there is no tail | a slower machine | the same machines |
+
+The shares are from each machine's `/proc/stat` and each process's CPU time, four times a second. "Sending, and the rest" is what neither ranks nor treecache used: the tunnels and the kernel's network, and on the root also storage's client, which computes the bytes.
+The calls' times are from every call of every rank, rounded up by at most a quarter. The row of what machines waited for is inferred from the rows above it.
+
+**The last machines were slower, and had no more work and no fault.** Their hosts took 45 to 62% of their cores' time, against 11% for the middle machine. Their ranks needed 40 to 46 CPU seconds for the same work, against 31.
+While software loaded, the median share taken was 40% in the last tenth of the machines, and 7% in the rest. That share and a machine's time have a correlation of 0.78. No cache process was replaced, and no peer was given up on.
+
+## What to speed up, in order
+
+| seconds over the limit | cause | what would remove it |
+|---|---|---|
+| 154 | The preload leaves the root at 527 MB/s. Its cores are a quarter idle, and storage is at 29% of its cap. | Let the replicas read storage. The preload could then take storage's 97 s, which also lowers the limit to 160. |
+| 102 | The software is fetched only after the preload, though it needs storage's operations and hardly the link, and the preload needs the reverse. A first launch has no trace to go by. | Load the software during the preload. Storage had 535,000 operations to spare then, and the software took 154,000. |
+| 46 | The slowest machines do their ranks' own work late. | It cannot be moved, but it could be done during the hold, when those machines are 93% idle. |
+| 22 | Shards are read from the replicas' disks, since the stack has pushed them out of RAM (inferred). | Send each shard to its reader during the hold, if readers were known. |
+
+So machines mostly **waited**, and the cure is in how they coordinate: 375 of the 546 s pass with 498 machines idle. Work on a node's cores, or on the root's queue, changes little here until those two are done.
+
+Two smaller finds. The root had 507 connections, one to nearly every node. And the launch first told the user to expect a wait of 26 minutes, and then of 8, for one that took 6.
