@@ -13,7 +13,7 @@ import (
 )
 
 // layers lists the folders of internal from the top down, as docs/architecture.md does.
-var layers = strings.Fields("attach launch supervisor front fs peer origin ledger plan image storage topology view status door job item window owned fstype mounttable symlinks textfile")
+var layers = strings.Fields("attach launch supervisor front fs peer origin ledger plan image storage topology view status door job item window owned fstype mounttable procfs symlinks textfile")
 
 func TestNoImportRunsUpwards(t *testing.T) {
 	layerOf := func(dir string) int {

@@ -1,13 +1,13 @@
 package door
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A Process is what /proc says of a process or a thread. To read that waits for no file system.
@@ -22,18 +22,14 @@ type Process struct {
 
 // ProcessOf returns the process or thread with an ID.
 func ProcessOf(id int) Process {
-	p := Process{ID: id}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", id)) // it may have ended
-	read := func(name, format string, to any) {
-		_, value, _ := strings.Cut(string(status), "\n"+name+":")
-		_, _ = fmt.Sscanf(value, format, to) // likewise
+	s := procfs.StatusOf(id)
+	if s == "" {
+		return Process{ID: id}
 	}
-	read("State", "%s", &p.State)
-	read("PPid", "%d", &p.Parent)
-	read("Uid", "%d", &p.UID)
-	read("voluntary_ctxt_switches", "%d", &p.sleeps)
-	read("SigPnd", "%x", &p.pending)
-	return p
+	return Process{
+		ID: id, Parent: s.Number("PPid"), UID: uint32(s.Number("Uid")), State: s.State(),
+		pending: s.Signals("SigPnd"), sleeps: s.Number("voluntary_ctxt_switches"),
+	}
 }
 
 // Processes returns all of the machine's but this one.
@@ -50,11 +46,10 @@ func (j Job) blockedThreads() (blocked []Process) {
 		if p.UID != j.UID || p.sees(SourcePrefix) && !p.sees(j.Source()+" ") { // one in a container may see no job's mounts
 			continue
 		}
-		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.ID)) // it may have ended
+		threads, _ := os.ReadDir(procfs.Path(p.ID, "task")) // it may have ended
 		for _, entry := range threads {
-			id, _ := strconv.Atoi(entry.Name())                        // the kernel wrote it
-			where, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id)) // then it is hidden
-			if t := ProcessOf(id); t.State == "D" || t.State == "S" && inFUSECall(string(where)) {
+			id, _ := strconv.Atoi(entry.Name()) // the kernel wrote it
+			if t := ProcessOf(id); t.State == "D" || t.State == "S" && inFUSECall(procfs.Read(id, "wchan")) {
 				blocked = append(blocked, t)
 			}
 		}
@@ -64,8 +59,7 @@ func (j Job) blockedThreads() (blocked []Process) {
 
 // sees reports whether p has a mount whose source starts so.
 func (p Process) sees(source string) bool {
-	mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", p.ID)) // it may have ended
-	return strings.Contains(string(mounts), " "+source)
+	return strings.Contains(procfs.Read(p.ID, "mountinfo"), " "+source)
 }
 
 // inFUSECall reports whether a FUSE call may sleep in a kernel function, whose name /proc may hide. An idle server sleeps in fuse_dev_do_read.

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // OtherProcesses returns the IDs of the machine's processes but this one, in rising order.
@@ -25,10 +27,7 @@ func OtherProcesses() (pids []int) {
 
 // EnvironOf returns the environment that a process began with. It is empty if the
 // process has ended, or is another user's.
-func EnvironOf(pid int) []string {
-	environ, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/environ")
-	return strings.Split(string(environ), "\x00")
-}
+func EnvironOf(pid int) []string { return strings.Split(procfs.Read(pid, "environ"), "\x00") }
 
 // InUse reports whether another of the user's processes began with its prefix at or
 // below dir. The mount must then stay: if it vanished, that process would take its files for missing.
@@ -68,7 +67,7 @@ func Shares(pid int, prefix string) bool {
 		const flags = unix.AT_STATX_DONT_SYNC // so that no mount is asked
 		var ours, theirs unix.Statx_t
 		_ = unix.Statx(unix.AT_FDCWD, dir, flags, unix.STATX_INO, &ours) // it may be missing for both
-		if err := unix.Statx(unix.AT_FDCWD, "/proc/"+strconv.Itoa(pid)+"/root"+dir, flags, unix.STATX_INO, &theirs); err != nil {
+		if err := unix.Statx(unix.AT_FDCWD, procfs.Path(pid, "root"+dir), flags, unix.STATX_INO, &theirs); err != nil {
 			return !errors.Is(err, unix.ENOENT) || ours.Ino == 0
 		}
 		return ours.Ino == theirs.Ino && ours.Dev_major == theirs.Dev_major && ours.Dev_minor == theirs.Dev_minor

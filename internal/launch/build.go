@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A step and its cache speak a language that changes from build to build, and the program may be upgraded under a running job.
@@ -33,7 +34,7 @@ func (c Cache) ownProgram() string {
 	through, _ := os.Stat(c.ShimPath)
 	shims, _ := os.Stat(c.shims())
 	if pid, err := scratch.Owner(c.launcherDir()); err == nil && os.SameFile(through, shims) {
-		return fmt.Sprintf("/proc/%d/exe", pid)
+		return procfs.Path(pid, "exe")
 	}
 	return ""
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A job's listeners serve only their own build. If the centre replaces its program under a job, the job's commands go on with the old one.
@@ -21,9 +22,8 @@ func listenersProgram(holder int) string {
 		if p.Parent != holder || int(p.UID) != os.Getuid() {
 			continue
 		}
-		command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.ID)) // it may have ended
-		if strings.HasSuffix(string(command), "\x00site\x00"+door.ListenerCommand+"\x00") {
-			return fmt.Sprintf("/proc/%d/exe", p.ID)
+		if strings.HasSuffix(procfs.Read(p.ID, "cmdline"), "\x00site\x00"+door.ListenerCommand+"\x00") {
+			return procfs.Path(p.ID, "exe")
 		}
 	}
 	return ""

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A step whose variables name a cache that has not been stopped joins that cache, or fails. A new one would have another view.
@@ -58,9 +59,8 @@ func (c *Cache) locate() bool {
 
 // hasLostFiles reports whether c's launcher runs here, and its directory has been removed under it.
 func (c Cache) hasLostFiles() bool {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", c.Launcher)) // it may have ended
-	return slices.ContainsFunc(links, func(link string) bool {
-		name, _ := os.Readlink(link) // likewise
+	return slices.ContainsFunc(procfs.Descriptors(c.Launcher), func(link string) bool {
+		name, _ := os.Readlink(link) // it may have been closed
 		return filepath.Base(name) == filepath.Base(c.launcherDir())+" (deleted)"
 	})
 }
@@ -92,11 +92,10 @@ func checkNotInScript() error {
 // servesScript reports whether a process is the user's agent for a command on named hosts, whose ranks need not be wrapped.
 func servesScript(pid int) bool {
 	// Another program's command line is behind a lock that its call on a mount may hold. A listener starts its agents as "exe".
-	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "treecache\n" && string(name) != "exe\n" {
+	if name := procfs.Read(pid, "comm"); name != "treecache\n" && name != "exe\n" {
 		return false
 	}
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
-	words := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
+	words := strings.Split(strings.TrimSuffix(procfs.Read(pid, "cmdline"), "\x00"), "\x00")
 	if len(words) != 5 || words[1] != AgentCommand {
 		return false
 	}

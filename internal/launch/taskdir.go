@@ -20,6 +20,7 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/procfs"
 	"kestrel.example/treecache/internal/symlinks"
 )
 
@@ -69,7 +70,7 @@ type hookedStep struct {
 }
 
 func stepOfParent() (hookedStep, error) {
-	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid()))
+	program := procfs.Link(os.Getppid(), "exe")
 	if !strings.Contains(filepath.Base(program), "srun") {
 		return hookedStep{}, errors.New("this is not a child of srun; a centre's own SrunProlog or SrunEpilog must run treecache's by exec")
 	}

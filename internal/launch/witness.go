@@ -1,14 +1,14 @@
 package launch
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A signalSet has a bit for each signal, as in /proc.
@@ -57,13 +57,11 @@ func (w *witness) start() {
 }
 
 // seen returns the signals that w has been sent since the last take.
-func (w *witness) seen() (set signalSet) {
-	if w.child != nil {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", w.child.Process.Pid))
-		_, pending, _ := strings.Cut(string(status), "\nShdPnd:")
-		_, _ = fmt.Sscanf(strings.TrimSpace(pending), "%x", &set)
+func (w *witness) seen() signalSet {
+	if w.child == nil {
+		return 0
 	}
-	return set
+	return signalSet(procfs.StatusOf(w.child.Process.Pid).Signals("ShdPnd"))
 }
 
 // take is seen, and begins a new list. That takes a new child, which is there before the old one goes.

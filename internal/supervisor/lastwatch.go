@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/procfs"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -61,12 +62,12 @@ func (s *stillness) beats(processes ...proc.ID) int {
 func holdersOf(dir job.Dir) (holders []proc.ID) {
 	for _, pid := range job.OtherProcesses() {
 		// A rank's command line is behind a lock that its call on the mount may hold.
-		if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "treecache\n" {
+		if procfs.Read(pid, "comm") != "treecache\n" {
 			continue
 		}
-		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		line := procfs.Read(pid, "cmdline")
 		for _, command := range []string{FrontCommand, LifelineCommand, WatcherCommand} {
-			if string(line) == fmt.Sprintf("treecache\x00%s\x00%s\x00", command, dir) {
+			if line == fmt.Sprintf("treecache\x00%s\x00%s\x00", command, dir) {
 				holders = append(holders, proc.ID(pid))
 			}
 		}

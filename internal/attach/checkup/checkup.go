@@ -24,6 +24,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/doctor"
 	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // Where the packages put things.
@@ -145,8 +146,7 @@ func viewIsStopped() bool {
 	_, hidden := os.ReadFile("/proc/1/cmdline")
 	j, _ := door.ReadJob() // most machines have none
 	return hidden == nil && !j.OwnPIDs && !slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
-		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
-		return strings.HasSuffix(string(line), "\x00site\x00view\x00")
+		return strings.HasSuffix(procfs.Read(pid, "cmdline"), "\x00site\x00view\x00")
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // SlurmJob returns the job for which slurmd runs this prolog, and whether it has all its nodes to itself.
@@ -97,8 +98,7 @@ func slurmPrograms() (files []string) {
 		files = append(files, dir+"/squeue", dir+"/scontrol", dir+"/scancel")
 	}
 	for pid := os.Getppid(); pid > 1; pid = door.ProcessOf(pid).Parent {
-		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)) // it may have ended
-		files = append(files, program)
+		files = append(files, procfs.Link(pid, "exe"))
 	}
 	return files
 }
@@ -121,8 +121,7 @@ func awaitExternStep(id string) door.Place {
 		pids := job.OtherProcesses()
 		if i := slices.IndexFunc(pids, func(pid int) bool { return isExternStep(pid, id) }); i >= 0 {
 			keeper := placeholderOf(pids[i])
-			list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", keeper)) // the job may be over
-			return door.Place{Keeper: keeper, Cgroups: externCgroups(string(list))}
+			return door.Place{Keeper: keeper, Cgroups: externCgroups(procfs.Read(keeper, "cgroup"))}
 		}
 	}
 }
@@ -139,16 +138,11 @@ func placeholderOf(stepd int) int {
 
 // isExternStep reports whether a process is the step's slurmstepd on this host, and has set the step up. Its output is a pipe to slurmd until then.
 func isExternStep(pid int, id string) bool {
-	read := func(name string) string {
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name)) // it may have ended
-		return string(text)
-	}
-	link := func(pid int, name string) string {
-		target, _ := os.Readlink(fmt.Sprintf("/proc/%d/%s", pid, name)) // likewise
-		return target
-	}
-	return strings.HasPrefix(read("comm"), "slurmstepd") && door.ProcessOf(pid).UID == 0 && strings.Contains(read("cmdline"), "["+id+".extern") &&
-		link(pid, "ns/uts") == link(os.Getpid(), "ns/uts") && !strings.HasPrefix(link(pid, "fd/1"), "pipe:")
+	return strings.HasPrefix(procfs.Read(pid, "comm"), "slurmstepd") &&
+		door.ProcessOf(pid).UID == 0 &&
+		strings.Contains(procfs.Read(pid, "cmdline"), "["+id+".extern") &&
+		procfs.Link(pid, "ns/uts") == procfs.Link(os.Getpid(), "ns/uts") &&
+		!strings.HasPrefix(procfs.Link(pid, "fd/1"), "pipe:")
 }
 
 // externCgroups returns the directories of those that belong to the step, given a process's cgroups as /proc lists them.

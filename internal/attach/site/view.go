@@ -19,6 +19,7 @@ import (
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/procfs"
 	"kestrel.example/treecache/internal/symlinks"
 )
 
@@ -265,8 +266,7 @@ func cloneMount(at int, path string, flags uint, attr unix.MountAttr) (int, erro
 // isEntered reports whether a process has its working directory within dir. To detach that would cut it off for good.
 func isEntered(dir string) bool {
 	return slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
-		cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)) // it may have ended
-		return job.Within(cwd, dir)
+		return job.Within(procfs.Link(pid, "cwd"), dir)
 	})
 }
 

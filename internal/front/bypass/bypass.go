@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/procfs"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -137,8 +138,7 @@ type observer func(path string, device uint64, size int64, isCode bool)
 // openFiles shows the files that a process has open for reading only. The process
 // may end at any moment, so errors mean nothing.
 func openFiles(pid int, see observer) {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	for _, link := range links {
+	for _, link := range procfs.Descriptors(pid) {
 		// The link's own mode is that of the descriptor.
 		if info, err := os.Lstat(link); err != nil || info.Mode().Perm()&0o600 != 0o400 {
 			continue
@@ -153,8 +153,7 @@ func openFiles(pid int, see observer) {
 
 // mappedFiles shows the files that a process has mapped and cannot write to.
 func mappedFiles(pid int, see observer) {
-	text, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/maps")
-	for line := range strings.Lines(string(text)) {
+	for line := range strings.Lines(procfs.Read(pid, "maps")) {
 		var (
 			start, end, offset int64
 			rights             string

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A caller is the thread that a request is from. The kernel gives its ID in this
@@ -23,7 +25,7 @@ type caller uint32
 // can hold while it waits for this mount, as in execve before Linux 5.7.
 const procPatience = 500 * time.Millisecond
 
-func (c caller) path(name string) string { return fmt.Sprintf("/proc/%d/%s", c, name) }
+func (c caller) path(name string) string { return procfs.Path(int(c), name) }
 
 // promptly returns what read does, or "" if that takes too long.
 func promptly(read func() string) string {
@@ -47,10 +49,7 @@ func receiveAwake[T any](from <-chan T, patience time.Duration) (value T, ok boo
 }
 
 // read returns one of c's files in /proc, or "" if that is hidden.
-func (c caller) read(name string) string {
-	text, _ := os.ReadFile(c.path(name))
-	return string(text)
-}
+func (c caller) read(name string) string { return procfs.Read(int(c), name) }
 
 // file is read, within procPatience.
 func (c caller) file(name string) string { return promptly(func() string { return c.read(name) }) }
@@ -83,11 +82,7 @@ func (c caller) startedAfter(t time.Time) bool {
 }
 
 // status returns one value from that file of c's.
-func (c caller) status(name string) string {
-	_, rest, _ := strings.Cut("\n"+c.file("status"), "\n"+name+":\t")
-	value, _, _ := strings.Cut(rest, "\n")
-	return value
-}
+func (c caller) status(name string) string { return procfs.Status(c.file("status")).Field(name) }
 
 // process returns the first thread of c's process, or 0 if that is hidden.
 func (c caller) process() caller {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A thread that finds a page already being read waits for it in the kernel, and makes no request. Its call
@@ -115,8 +116,8 @@ func sleepers() []caller {
 // sleepersOf finds none in another user's process, which cannot enter the mount. It reads
 // only status files, which unlike the rest never wait for a lock.
 func sleepersOf(process caller) (found []caller) {
-	status := process.read("status")
-	if !strings.Contains(status, fmt.Sprintf("\nUid:\t%d\t", os.Getuid())) {
+	status := procfs.StatusOf(int(process))
+	if status.Number("Uid") != os.Getuid() {
 		return nil
 	}
 	threads, _ := os.ReadDir(process.path("task"))
@@ -124,9 +125,9 @@ func sleepersOf(process caller) (found []caller) {
 		id, _ := strconv.Atoi(thread.Name())
 		c, its := caller(id), status
 		if c != process {
-			its = c.read("status")
+			its = procfs.StatusOf(id)
 		}
-		if strings.Contains(its, "\nState:\tD") {
+		if its.State() == "D" {
 			found = append(found, c)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A mkdir locks its directory, even on a read-only mount, and can wait long for a lookup there. Walks
@@ -140,8 +142,7 @@ func findWalkers() walkers {
 		looks.Go(func() {
 			call := parseCall(c.file("syscall"))
 			if _, isRead := c.startOf(call); !isRead && call.number != pageFault {
-				_, rest, _ := strings.Cut(c.read("status"), "\nvoluntary_ctxt_switches:")
-				sleeps, _, _ := strings.Cut(rest, "\n")
+				sleeps := procfs.StatusOf(int(c)).Field("voluntary_ctxt_switches")
 				w := walker{c.walkOf(call), sleeps}
 				mu.Lock()
 				defer mu.Unlock()

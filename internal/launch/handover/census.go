@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/procfs"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -93,7 +94,7 @@ type streams struct{ inputs, outputs []string }
 func streamsOf(p process) (s streams) {
 	const mostFiles = 16 // a filter has few
 	for fd := range mostFiles {
-		link := p.file(fmt.Sprint("fd/", fd))
+		link := procfs.Path(p.ID, fmt.Sprint("fd/", fd))
 		name, err := os.Readlink(link)
 		switch {
 		case err != nil || strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/dev/shm/"):
@@ -189,7 +190,7 @@ func isOfRank(environ []string) bool {
 
 // hasOwnMount reports whether p has the view at a place of its own, as in a container.
 func (c census) hasOwnMount(p status) bool {
-	mounts, _ := mounttable.Of(p.file("."), nil) // it may just have ended
+	mounts, _ := mounttable.Of(procfs.Path(p.ID, "."), nil) // it may just have ended
 	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
 		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == c.device && m.Mountpoint != door.Prefix && !slices.Contains(c.Covered, m.Mountpoint)
 	})

@@ -1,13 +1,13 @@
 package handover
 
 import (
-	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // A process is told from any later one with the same ID by its Start, which is counted from the machine's.
@@ -32,8 +32,6 @@ func (p process) isAfter(other process) bool {
 	return p.Start > other.Start || p.Start == other.Start && p.ID > other.ID
 }
 
-func (p process) file(name string) string { return fmt.Sprintf("/proc/%d/%s", p.ID, name) }
-
 // A status is what /proc says of a process with no wait.
 type status struct {
 	process
@@ -49,8 +47,7 @@ func statusOf(pid int) (s status, runs bool) {
 		tick                                             = 10 * time.Millisecond
 	)
 	s.ID = pid
-	data, _ := os.ReadFile(s.file("stat")) // it may have ended
-	text := string(data)
+	text := procfs.Read(pid, "stat")
 	from, to := strings.IndexByte(text, '('), strings.LastIndexByte(text, ')')
 	fields := strings.Fields(text[to+1:])
 	if len(fields) <= start {

@@ -1,16 +1,14 @@
 package proc
 
 import (
-	"fmt"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // SignalDescendants signals every descendant of this program that is not spared,
@@ -36,7 +34,7 @@ func SignalDescendants(sig syscall.Signal) int {
 }
 
 // Parent returns the ID of the process's parent, or -1 if it has ended.
-func (p ID) Parent() int { return statusField(int(p), "PPid") }
+func (p ID) Parent() int { return procfs.StatusOf(int(p)).Number("PPid") }
 
 func spared(pid int) bool {
 	p, ok := children.Load(pid)
@@ -50,19 +48,9 @@ func isChild(pid int) bool {
 // UsersOtherThreads counts the threads of this user's other processes.
 func UsersOtherThreads() (threads int) {
 	for _, pid := range job.OtherProcesses() {
-		if statusField(pid, "Uid") == os.Getuid() {
-			threads += max(statusField(pid, "Threads"), 0)
+		if s := procfs.StatusOf(pid); s.Number("Uid") == os.Getuid() {
+			threads += max(s.Number("Threads"), 0)
 		}
 	}
 	return threads
-}
-
-// statusField returns a field's first number, or -1 if the process has ended. It reads status
-// and not stat, which would wait for a stranger that is stuck in exec on a stalled file system.
-func statusField(pid int, name string) int {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
-	_, rest, _ := strings.Cut(string(status), "\n"+name+":")
-	number := -1
-	_, _ = fmt.Sscan(rest, &number)
-	return number
 }

@@ -1,9 +1,7 @@
 package proc
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // An ID is that of any process.
@@ -26,16 +26,13 @@ func (p ID) Blocked() bool { return p.hasThread("D") }
 func (p ID) Halted() bool { return !p.hasThread("RSD") }
 
 // Stopped reports whether a signal or a tracer holds the process.
-func (p ID) Stopped() bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))
-	return bytes.Contains(status, []byte("\nState:\tT")) || bytes.Contains(status, []byte("\nState:\tt"))
-}
+func (p ID) Stopped() bool { return strings.EqualFold(procfs.StatusOf(int(p)).State(), "T") }
 
 // Frozen reports whether the process's own group has been told to freeze.
 func (p ID) Frozen() bool {
-	groups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", p))
+	groups := procfs.Read(int(p), "cgroup")
 	state := func(hierarchy, top, file string) string {
-		_, rest, found := strings.Cut("\n"+string(groups), hierarchy)
+		_, rest, found := strings.Cut("\n"+groups, hierarchy)
 		if !found {
 			return ""
 		}
@@ -50,25 +47,21 @@ func (p ID) Frozen() bool {
 // Exiting reports whether the process has ended or begun to. It gives up its program
 // before it closes its files.
 func (p ID) Exiting() bool {
-	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", p))
+	_, err := os.Readlink(procfs.Path(int(p), "exe"))
 	return errors.Is(err, os.ErrNotExist)
 }
 
 // Dying reports whether the process has been killed or begun to end, and only waits for a disk.
 func (p ID) Dying() bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))
-	var pending uint64
-	_, rest, _ := bytes.Cut(status, []byte("\nSigPnd:"))
-	_, _ = fmt.Sscanf(string(rest), "%x", &pending)
+	pending := procfs.StatusOf(int(p)).Signals("SigPnd")
 	return (pending&(1<<(unix.SIGKILL-1)) != 0 || p.Exiting()) && p.Blocked()
 }
 
 func (p ID) hasThread(states string) bool {
-	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p))
+	files, _ := filepath.Glob(procfs.Path(int(p), "task/*/status"))
 	return slices.ContainsFunc(files, func(file string) bool {
 		status, _ := os.ReadFile(file)
-		_, state, found := bytes.Cut(status, []byte("\nState:\t"))
-		return found && strings.IndexByte(states, state[0]) >= 0
+		return strings.ContainsAny(procfs.Status(status).State(), states)
 	})
 }
 

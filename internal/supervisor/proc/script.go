@@ -1,19 +1,19 @@
 package proc
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // JobScript returns the process that a scheduler runs as the job, and whose end is the job's: a batch script, or
 // the command of salloc. It reports false if that is neither this process nor an ancestor, or if a step lies between.
 func JobScript() (ID, bool) {
 	for pid := os.Getpid(); pid > 1; {
-		parent := statusField(pid, "PPid")
-		title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", parent))
-		program, _, _ := strings.Cut(string(title), "\x00")
+		parent := ID(pid).Parent()
+		program, _, _ := strings.Cut(procfs.Read(parent, "cmdline"), "\x00")
 		if step, ok := strings.CutPrefix(program, "slurmstepd: "); ok {
 			return ID(pid), strings.Contains(step, ".batch") || strings.Contains(step, ".interactive")
 		}

@@ -1,13 +1,13 @@
 package proc
 
 import (
-	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/procfs"
 )
 
 // Holds reports whether p has a file, a mapping or its working directory on the file system
@@ -19,13 +19,12 @@ func (p ID) HoldsDevice(device uint64) bool {
 	if device == 0 {
 		return false
 	}
-	own := fmt.Sprintf("/proc/%d/", p)
-	links, _ := filepath.Glob(own + "fd/*") // p may have ended, or be another user's
-	if slices.ContainsFunc(append(links, own+"cwd"), func(link string) bool { return Device(unix.AT_FDCWD, link) == device }) {
+	pid := int(p)
+	links := append(procfs.Descriptors(pid), procfs.Path(pid, "cwd"))
+	if slices.ContainsFunc(links, func(link string) bool { return Device(unix.AT_FDCWD, link) == device }) {
 		return true
 	}
-	maps, _ := os.ReadFile(own + "maps")
-	return bytes.Contains(maps, fmt.Appendf(nil, " %02x:%02x ", unix.Major(device), unix.Minor(device)))
+	return strings.Contains(procfs.Read(pid, "maps"), fmt.Sprintf(" %02x:%02x ", unix.Major(device), unix.Minor(device)))
 }
 
 // Device returns the file system that holds a file, or 0, without asking its server.
