@@ -32,9 +32,6 @@ func (s Salt) ID(k Key) (id ID) {
 // lets a file's chunks take turns on stripes and keepers, which is more even than hashing.
 func (id ID) Place() uint32 { return le.Uint32(id[placeAt:]) }
 
-// Short returns 64 evenly spread bits of id.
-func (id ID) Short() uint64 { return le.Uint64(id[:]) }
-
 // ReadID decodes an ID that was written with Bytes.
 func ReadID(r *wire.Reader) (id ID) {
 	if b := r.Bytes(); copy(id[:], b) != len(id) || len(b) != len(id) {

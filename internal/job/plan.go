@@ -147,7 +147,7 @@ func existing(cwd, p string, saved []string) (string, error) {
 func existingOnce(p string, saved []string) (string, error) {
 	_, err := os.Stat(p)
 	if errors.Is(err, unix.ENOENT) {
-		if resolved := resolvedAsFarAsItExists(p); WithinAny(resolved, saved) {
+		if resolved := ResolvedAsFarAsItExists(p); WithinAny(resolved, saved) {
 			return resolved, nil
 		}
 	}
@@ -157,12 +157,16 @@ func existingOnce(p string, saved []string) (string, error) {
 	return Absolute("/", p), err // cwd may have symlinks
 }
 
-func resolvedAsFarAsItExists(p string) string {
+// ResolvedAsFarAsItExists follows the symlinks of an absolute path, whose end may be missing. It returns any other path as it is.
+func ResolvedAsFarAsItExists(p string) string {
+	if !filepath.IsAbs(p) || p == "/" {
+		return p
+	}
 	if resolved, err := filepath.EvalSymlinks(p); err == nil {
 		return resolved
 	}
 	p = filepath.Clean(p)
-	return filepath.Join(resolvedAsFarAsItExists(filepath.Dir(p)), filepath.Base(p))
+	return filepath.Join(ResolvedAsFarAsItExists(filepath.Dir(p)), filepath.Base(p))
 }
 
 // resolve finds the real paths of the trees that the user named, since the cache is

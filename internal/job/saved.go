@@ -32,7 +32,7 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 			return ""
 		}
 		path = Absolute(workDir, path)
-		for _, resolved := range []string{resolvedAsFarAsItExists(filepath.Dir(path)), resolvedAsFarAsItExists(path)} { // a venv's Python is a link out of it
+		for _, resolved := range []string{ResolvedAsFarAsItExists(filepath.Dir(path)), ResolvedAsFarAsItExists(path)} { // a venv's Python is a link out of it
 			if at := slices.IndexFunc(m.Saved, func(dir string) bool { return Within(resolved, dir) }); at >= 0 {
 				return m.Saved[at]
 			}

@@ -56,8 +56,6 @@ type contact struct {
 	stop, abandon  context.CancelFunc
 	// dismissed says that it has given a last word.
 	dismissed atomic.Bool
-	// finished says that this was finishWord.
-	finished atomic.Bool
 	// wasSound says that the mount was there at stopWord, so that its end is no loss. A late host may be polled after that.
 	wasSound atomic.Bool
 	// nodes are set once they have started.

@@ -147,7 +147,6 @@ const finishedFile = "finished"
 
 func (c *contact) finish() {
 	_ = os.Symlink("the launch", filepath.Join(c.dir, finishedFile)) // that needs no room on the disk
-	c.finished.Store(true)
 	c.dismissed.Store(true)
 }
 

@@ -133,9 +133,6 @@ func (m *Manifest) encoded(i int) []byte { return m.raw[m.offsets[i]:m.offsets[i
 
 func (m *Manifest) name(i int) []byte { return wire.NewReader(m.encoded(i)).Bytes() }
 
-// Name returns the name of record i.
-func (m *Manifest) Name(i int) string { return string(m.name(i)) }
-
 // Records returns how many records there are.
 func (m *Manifest) Records() int { return len(m.offsets) - 1 }
 

@@ -31,7 +31,7 @@ func (found Found) Lookups(byMPI bool, mountOf func(path string) (point string, 
 	for _, dir := range f.spec.InPlace {
 		l.Paths = append(l.Paths, Note{dir, "the directories above what is cached in place"})
 		point, shared := mountOf(dir)
-		holds := func(path string) bool { return job.Within(resolvedAsFarAsItExists(path), point) }
+		holds := func(path string) bool { return job.Within(job.ResolvedAsFarAsItExists(path), point) }
 		if shared && point != dir && !slices.Contains(points, point) && !slices.ContainsFunc(slices.Concat(written, f.spec.Excluded), holds) {
 			points, l.Flags = append(points, point), append(l.Flags, "--in-place", point)
 		}
@@ -49,22 +49,12 @@ func (found Found) Lookups(byMPI bool, mountOf func(path string) (point string, 
 
 // lookUp adds a path, and reports true, if it leads to uncached storage.
 func (f *finder) lookUp(l *Lookups, path, what string) bool {
-	path = resolvedAsFarAsItExists(path)
+	path = job.ResolvedAsFarAsItExists(path)
 	uncached := filepath.IsAbs(path) && f.Shared(path) && !job.WithinAny(path, f.spec.InPlace) // one with the prefix's mark is not absolute
 	if uncached {
 		l.Paths = append(l.Paths, Note{path, what})
 	}
 	return uncached
-}
-
-func resolvedAsFarAsItExists(path string) string {
-	if !filepath.IsAbs(path) || path == "/" {
-		return path
-	}
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	return filepath.Join(resolvedAsFarAsItExists(filepath.Dir(path)), filepath.Base(path))
 }
 
 // lookUpCode adds the searches for the ranks' program and its libraries, and the code that Cover would cache.
