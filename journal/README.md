@@ -72,7 +72,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a memory, proved by one forced lookup a file | full stack: 133,000 operations become about 45,000; `import` 12,500 become 5,400 | `TestSecondLaunchCostsOneOperationAName` | [remembered-launches](remembered-launches.md), [memory-as-snapshot](memory-as-snapshot.md) |
 | a centre's snapshot as segments of the memory | a first launch reads no content, and is never stale; time not measured | `TestACentresSnapshotIsCheckedFileByFile`, `TestACentresSnapshotDoesNotServeWhatHadJustChanged` | [scribe](scribe.md) |
 | the root replays the trace | not measured alone | `TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor` | [keeping-storage-busy](keeping-storage-busy.md) |
-| the roster of what all nodes used | not measured | `TestOnlyAJobOfSeveralNodesFollowsWhatAllOfThemUsed` | [keeping-storage-busy](keeping-storage-busy.md) |
+| the roster of what all nodes used | second launch of `mixed` on 4 nodes: 3,900 operations for 6,300 | `TestOnlyAJobOfSeveralNodesFollowsWhatAllOfThemUsed` | [keeping-storage-busy](keeping-storage-busy.md) |
 | lanes for stats | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes` | [keeping-storage-busy](keeping-storage-busy.md) |
 | no early listing of packages when there is a trace | 435 operations become under 50 on an uncompiled venv of 200 packages | `TestALaterLaunchProvesOnlyWhatItsProgramUses` | [keeping-storage-busy](keeping-storage-busy.md) |
 | early listing of uncompiled packages, with no trace | no error when they are compiled mid-job | `TestCompilingAVenvDuringTheJobBreaksNoImport` | [pins-at-planning](pins-at-planning.md) |
@@ -102,7 +102,6 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a parent holds a chunk until its children have asked | a slow node's chunks from keepers: 61% to 11% (simulated) | `TestANodeThatFallsBehindStaysWithItsParents`, `TestAChunkThatIsOwedToAChildOutlastsTheStream` | [relays](relays.md) |
 | a small machine's root may lead its keepers by 128 MiB | 61% to 76% of a link (simulated); within the noise on real machines | `TestAStreamIsNotPacedByTheMemoryOfASmallMachine` | [relays](relays.md) |
 | AES-GCM records of 256 KiB after the TLS handshake | 1.75 to 1.2 CPU s a GB for a hop | `TestRecordsOfAnySizeAreHiddenAndComeWhole`, `TestARecordPassesOnlyUnchangedOnceAndOneWay`; speed by `BenchmarkHop` | [records](records.md) |
-| a popular item is sealed once for all children | sealing takes 0.12 CPU s a GB for 0.28; costs a parent up to 32 MiB | `TestAPopularItemIsSealedOnceForAllPeers`, `TestAParcelIsHiddenAndPassesOnlyUnchangedInItsOwnPlace` | [stream-costs](stream-costs.md) |
 | a large item goes in parts | what is urgent waits for 256 KiB of it, not 1 MiB; not timed | `TestWhatIsUrgentPassesBetweenThePartsOfALargeItem` | [stream-costs](stream-costs.md) |
 | a busy disk is passed over for a chunk's keepers | a late node with a slow disk: 40 s for 56 | `TestAChunkOnABusyDiskIsSoughtAtItsKeepersAndThenReadThere`, `TestALastCopyThatAPeerSendsAgainKeepsItsBlock` | [busy-disk](busy-disk.md) |
 | Reno, and at most 256 KiB unsent in a socket | Reno: 13.6 to 10.9 s; the limit: a tenth on small machines against a send buffer, and 3% slower on one shaped link | none (socket options) | [capped-links](capped-links.md), [relays](relays.md) |
@@ -260,7 +259,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [capped-links](capped-links.md) | How does input fill a capped link? | compression; the send buffer |
 | [relays](relays.md) | What paces a stream on small machines? | |
 | [records](records.md) | What does a hop cost? | |
-| [stream-costs](stream-costs.md) | Where do a stream's seconds go on small machines? | |
+| [stream-costs](stream-costs.md) | Where do a stream's seconds go on small machines? | parcels |
 | [fewer-wakeups](fewer-wakeups.md) | Which of a stream's wake-ups can go? | |
 | [busy-disk](busy-disk.md) | Why does a node that falls behind stay behind? | |
 | [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
@@ -301,7 +300,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [image](image.md) | How can all software be served as one image? | |
 | [node-costs](node-costs.md) | What did each change to the node gain? | |
 | [small-machines](small-machines.md) | What does a small machine pay that one large machine hides? | |
-| [later-launch](later-launch.md) | Where does a later launch lose its time on eight machines? | |
+| [later-launch](later-launch.md) | Where does a later launch lose its time on eight machines? | reusing pages |
 | [idle-cores](idle-cores.md) | Why are small machines idle in a later launch? | |
 | [eight-machines](eight-machines.md) | Do the gains hold together on eight machines? | |
 | [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |

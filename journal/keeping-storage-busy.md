@@ -77,3 +77,16 @@ To read straight into the arena would save 0.08, and would hold a frame for as l
 
 A preload, the hold and the head start are one type of walk, with a condition to go on and one for release. The root's sweep and the memory's own read-ahead are gone, since fronts walk their traces.
 The queue is admission alone: its order is in `line.go`, and what keepers owe is in `backlog.go`. Its lines are not the common window type, which cannot put a file's reads together. Lanes are.
+
+## What the roster gains
+
+It had never been measured, and was to be deleted unless `mixed` showed a gain. These are second launches at cd7e67d5, with and without it, in turn:
+`tcbench local --workload mixed --nodes 4 --ranks 1 --storage-latency 2ms --method remembered`.
+
+| the first launch | operations with the roster | without |
+|---|---|---|
+| of one node, as `tcbench` makes it | 2,220, 2,229, 2,188 | 2,213, 2,232, 2,216 |
+| of the same four ranks, with `--files 8000 --bytes 200MB` | 3,890, 3,824, 3,971 | 6,368, 6,284, 6,289 |
+
+The first row nearly got it deleted. But a job of one node writes no roster, so **`tcbench` as it is cannot show the gain**. For the second row I changed its first launch by hand, and did not commit that.
+There the root fetched 2,690 items ahead where it fetched 1,625, and the slowest rank took 4.4 to 4.5 s where it took 7.2 to 8.5, on a busy machine. I did not trace why the operations fall. The roster stays.

@@ -46,3 +46,8 @@ The first launch took 82.5 and 74.4 s in the last sitting, and 9491830 then took
 
 Four nodes on 4 cores ran a second launch of 4,000 files. With the root killed after a second, f21ddcd1 took 6.4 and 6.1 s, and 9491830 took 5.9 and 5.5. The newer build has other work too, and the difference was not traced.
 No run had an error, nor did those with the root paused.
+
+## Counted again, and kept
+
+They were to be deleted unless they saved over 2%. At cd7e67d5, `tcbench local --workload stack --nodes 4 --ranks 1 --storage-latency 2ms --method remembered` made 2,724, 2,872 and 2,767 operations.
+With every listing followed by its stat it made 2,875, 2,925 and 2,886. The means differ by 3.7%, so they stay.

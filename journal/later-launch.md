@@ -118,3 +118,11 @@ It took 6.6 to 8.1 s from a snapshot where a warm run took 4.6 to 5.8, about 1.4
 A slice of 0.1 ms for the reader left 7 to 9% idle, and the two changes to the lookups did not show.
 Ranks also waited at the first gate, since the first eight steps' content came in no order, after 45 ms for the warmer's start. Now the first step asks before that.
 On shared, crowded cores the wait fell from 160, 209, 254 and 349 ms to 79, 0, 0 and 0. The whole import was not timed again.
+
+## Reusing pages was removed
+
+Commit f12abb6e removed it, to make the product smaller. With it went the meter of stores, the trace's flag for files that ranks came back to, and the hook by which a lookup kept the kernel from remembering a gate.
+Its only gain in time was the one run above, 18.1 s, which lies within the 17.5 to 22.8 s of the runs without it. It never applied to real machines or to libraries.
+
+The price, by the table above, is some 4 to 9 CPU seconds a node for the full stack on virtual machines with cold memory, and a page cache that holds the whole stack. That was not measured again.
+Figures of later launches from a snapshot that were taken on such machines before this commit had its help. An old trace still opens, and its flag is ignored.

@@ -14,7 +14,7 @@ Go's TLS seals 16 KiB at a time. A chunk was copied three times for that, and to
 | **TLS for the handshake, then AES-GCM records of 256 KiB** | 1.18, 1.28, 1.17 | The cipher reads the arena and writes the message's buffer, with no copy. |
 | records of 128 KiB; of 64 KiB | 1.38, 1.32, 1.45; 1.55, 1.62, 1.72 | |
 | seal once at the root | not built | Nodes would have to keep each chunk twice, sealed and open, or fronts would have to open a whole chunk for each read. Every root would need nonces of its own. |
-| seal once on each parent, and keep the last few | [built later](stream-costs.md#what-was-kept) | It saves the cipher only for children that are in step and not relayed to: at most a twelfth of a node's CPU. A slow child would pin memory again. |
+| seal once on each parent, and keep the last few | [built later](stream-costs.md#what-was-kept), and [removed](stream-costs.md#parcels-were-removed) | It saves the cipher only for children that are in step and not relayed to: at most a twelfth of a node's CPU. A slow child would pin memory again. |
 
 The cipher is the standard library's. Each connection has a key for each direction, exported from its TLS session, and the nonce counts records. So no nonce covers two contents, whoever is the root.
 An [earlier race](streams.md#the-cipher) on a busy machine had shown no gain for longer records.

@@ -118,3 +118,16 @@ caches evict), deadlines and failed searches (610, promise 3), the hold and prel
 | no reuse between launches | those, memories, misses ahead, and all of `snapshot` | 6,570 | Every launch is a first one, which loses to staging on `stack`. Stored snapshots no longer open. |
 
 Either of the last two breaks programs that follow the manual, so none was taken. I would make the cheap cuts only if nobody uses them, and raise the limit.
+
+## A search after 57faf446
+
+The aim was to pay for new fixes, and end with no more than that commit's 471,858 tokens. This search removed about 3,000, of the 10,000 that were needed.
+
+| tried | result |
+|---|---|
+| [reusing pages](later-launch.md#reusing-pages-was-removed) and [parcels](stream-costs.md#parcels-were-removed) | Removed. They were nearly all of the gain. |
+| [the roster](keeping-storage-busy.md#what-the-roster-gains) and [known listings](known-listings.md#counted-again-and-kept) | Kept, since each saves operations. |
+| `deadcode`, and a search for fields that are never read or never written | Three functions and a field. `ledger.NewHeap`, `status.Summarize`, `Root.Unkept` and `Listing.Pages` serve only tests, but of other packages, so they stay. |
+| a search for runs of 44 tokens that stand twice | 27 pairs, the longest of 84 tokens. Those that I read differ in meaning, or would cost as much to join. |
+| one package for a process's files in `/proc` (54b368f8) | It has the one parser of status files, and saves little. The four types for a process remain. |
+| one way to run the build that began a cache | Not merged. One compares build IDs and runs the program where it is. The other compares inodes, and runs a copy. They share only the call of `exec`. |

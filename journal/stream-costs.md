@@ -90,3 +90,8 @@ On one node with 2 GB, `read` took 1.87 and 2.06 s, `mmap` 2.11 and 2.07, and `m
 Those two carry the input 2.6 times where it was 3.1, and save no time. A slice probably waits behind the keepers' copies on the root's full link, so reads cannot overlap with them. Only putting those copies off would help, and a chunk would then have none.
 
 The parts of the read-ahead rule that recognise streams, strides and seeks are [still separate](slices.md#one-rule). No attempt was made to merge them.
+
+## Parcels were removed
+
+Commit 2502c945 removed them, to make the product smaller. Every part is again sealed for its own connection, so a link has one kind of record, and no key but its own two.
+By the figures above that costs 0.16 CPU seconds a GB, of about 8 on a machine, and gives a parent back up to 32 MiB. It was not measured again.
