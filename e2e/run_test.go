@@ -50,9 +50,11 @@ func TestRunNamesWhatIsWrong(t *testing.T) {
 }
 
 func TestAFailedStartFailsTheScript(t *testing.T) {
-	r := startProgram(t, "sh", "-ec", `eval "$("$0" start --path /no/such)"; echo went on`, treecachePath).wait(t)
-	assert.Equal(t, result{"", r.stderr, 1}, r)
-	assert.Contains(t, r.stderr, `"/no/such"`)
+	for flags, says := range map[string]string{"--path /no/such": `"/no/such"`, "--sofware .": "unknown flag", "stray": "unexpected argument"} {
+		r := startProgram(t, "sh", "-c", `eval "$("$0" start `+flags+`)"; echo went on`, treecachePath).wait(t)
+		assert.Equal(t, result{"", r.stderr, 1}, r)
+		assert.Contains(t, r.stderr, says)
+	}
 }
 
 func TestACommandEndsWithARunThatIsKilled(t *testing.T) {

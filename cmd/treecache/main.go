@@ -48,7 +48,11 @@ func init() {
 
 func main() {
 	serveAsChild()
-	exit(execute())
+	err := execute()
+	if c, _, _ := rootCommand.Find(os.Args[1:]); err != nil && c.Name() == "start" && !c.Flags().Changed(daemonFlag) { // even for a mistyped flag
+		fmt.Print(endScript)
+	}
+	exit(err)
 }
 
 func execute() error {
@@ -85,10 +89,6 @@ func execute() error {
 	switch c.Name() {
 	case "treecache":
 		return fmt.Errorf("%s\nTo run a program with the cache: treecache run -- PROGRAM", strings.TrimSpace(err.Error()))
-	case "start":
-		if !c.Flags().Changed(daemonFlag) {
-			fmt.Println("false") // so that the eval around it fails too
-		}
 	case "diff": // whose status of 1 means that something has changed
 		notify("%v", err)
 		return exitStatus(2)

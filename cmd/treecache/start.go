@@ -41,9 +41,6 @@ served as it is now, so steps must not read each other's output through the cach
 				return flags.runDaemon(c.Context())
 			}
 			exports, err := launch.StartDaemon(c.Context(), append(os.Args[1:], "--"+daemonFlag))
-			if err != nil {
-				exports = endScript
-			}
 			fmt.Print(exports)
 			return err
 		},
