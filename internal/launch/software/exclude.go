@@ -28,8 +28,12 @@ func (f Found) CheckExclusions() error {
 				return fmt.Errorf("--exclude: %q cannot stay uncached, since %q is cached whole; %s", dir, other, insteadOfExcluding)
 			}
 		}
-		if len(byPrefix) > 0 && !f.isEnvironment(dir) {
+		switch {
+		case f.isEnvironment(dir):
+		case len(byPrefix) > 0:
 			return fmt.Errorf("--exclude: %q cannot stay uncached, since code in %q would reach it through the cache; %s", dir, byPrefix[0].Path, insteadOfExcluding)
+		case f.Script:
+			return fmt.Errorf("--exclude: %q cannot stay uncached, since a later step could reach it through the cache; %s", dir, insteadOfExcluding)
 		}
 	}
 	return nil

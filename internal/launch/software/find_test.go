@@ -234,6 +234,8 @@ func TestAnExclusionThatCannotTakeEffectIsRefused(t *testing.T) {
 		"below a sibling":         {layout{command: "python", named: "@/work", excluded: "@/out/run1"}, reached},
 		"a project's environment": {layout{command: "python", named: "@/work", excluded: "@/conda"}, ""},
 		"apart from all code":     {layout{command: "python", excluded: "@/out"}, ""},
+		"before unknown steps":    {layout{steps: true, excluded: "@/out"}, "a later step could reach it"},
+		"the steps' environment":  {layout{steps: true, excluded: "@/conda"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.files, c.environ = files+conda, active
