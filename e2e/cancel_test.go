@@ -29,7 +29,7 @@ sleep 6; touch go; await test -e saved; cat saved
 
 func TestRanksHaveTheirCacheUntilTheyEnd(t *testing.T) {
 	const overSSH = `echo n1 n2 n3 n4 >hosts
-as-user treecache run --hosts hosts -- sh -c 'ssh n3 "$@" & sleep 600' sh {treecache-exec} perl rank &
+as-user treecache run --hosts hosts -- aprun sh -c 'ssh n3 "$@" & sleep 600' sh {treecache-exec} perl rank &
 await test -e started
 launcher=$(head -n1 /tmp/treecache-job-*-launcher/owner)
 `

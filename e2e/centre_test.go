@@ -87,6 +87,7 @@ func runCentre(t *testing.T, script string, quirks []string) centre {
 		"backing/env/data":   "cached\n",
 		"backing/env/show":   "#!/bin/sh\necho $(hostname) $(cat /shared/storage/env/data)\n",
 		"bin/show-by-prefix": "#!/bin/sh\necho $(hostname) $(cat ${TREECACHE_NODE:+$TREECACHE_PREFIX/shared/storage/env/data} </dev/null)\n", // for a wrapped rank
+		"bin/aprun":          "#!/bin/sh\nexec \"$@\"\n",                                                                                     // a launcher, whose own work on the launching machine a test gives as its arguments
 	} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(c.shared, name)), 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(c.shared, name), []byte(content), 0o755))

@@ -13,11 +13,28 @@ cat >job <<'END'
 treecache run -q -- sh -c 'echo script'; echo $?
 treecache run -q --hosts hosts -- echo process; echo $?
 (eval "$(treecache start -q)"; echo went on); echo $?
+treecache run -q -- sh -c 'echo farm' {treecache-exec} cat; echo $?
 treecache run -q -- srun -N1 cat {treecache}/shared/storage/env/data
+treecache run -q -- timeout 600 ssh n1 {treecache-exec} cat {treecache}/shared/storage/env/data
 END
-as-user salloc -Q -N2 sh job`)
-	assert.Equal(t, "1\n1\n1\ncached\n", c.stdout)
-	assert.Equal(t, 3, strings.Count(c.stderr, "none of the job's hosts, so this command would find no files under the prefix; run it on one of them"))
+as-user salloc -Q -N2 -w n1,n2 sh job`)
+	assert.Equal(t, "1\n1\n1\n1\ncached\ncached\n", c.stdout)
+	assert.Equal(t, 4, strings.Count(c.stderr, "none of the job's hosts, so this command would find no files under the prefix; run it on one of them"))
+}
+
+func TestAFarmThatIsGivenTheMarkRunsOnlyWhereItSeesThePrefix(t *testing.T) {
+	const farm = `treecache run -q --tmp-dir /dev/shm -- sh -c 'cat {treecache}/shared/storage/env/data; true' {treecache-exec}; echo $?`
+	for name, c := range map[string]struct{ fault, quirk, output, says string }{
+		"all is well":           {"", "", "cached\n0\n", ""},
+		"its host has no cache": {"on n1 mount -o remount,size=1m /dev/shm", "", "1\n", "the cache has not started on this machine"},
+		"steps have own mounts": {"", "private-tmp", "cached\n0\n", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, c.fault+"\nbatch --nodes=4 <<'END'\n#!/bin/sh\n"+farm+"\nEND", c.quirk)
+			assert.Equal(t, c.output, centre.stdout)
+			assert.Contains(t, centre.stderr, c.says)
+		})
+	}
 }
 
 const (

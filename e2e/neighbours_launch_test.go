@@ -7,7 +7,7 @@ import (
 )
 
 func TestALoginNodeRunsNoProgramFromAnotherUsersDirectory(t *testing.T) {
-	c := inCentre(t, neighbour+`as-user salloc -Q -N2 treecache run -q -- sh -ec 'echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
+	c := inCentre(t, neighbour+`as-user salloc -Q -N2 treecache run -q -- aprun sh -ec 'echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
 	treecache run -- echo ran || echo refused' {treecache-exec} &
 await test -s dir
 rm -rf $(cat dir) # as a cleaner of /tmp may
@@ -106,7 +106,7 @@ wait $!`)
 
 func TestNobodyElseCanMakeThePrefixOnALoginNode(t *testing.T) {
 	c := inCentre(t, neighbour+`for n in n1 n2; do
-	as-user salloc -Q -w $n --exclusive treecache run -q -- sh -c 'echo $TREECACHE_PREFIX >prefix-$0; echo $TREECACHE_DIR >dir-$0
+	as-user salloc -Q -w $n --exclusive treecache run -q -- aprun sh -c 'echo $TREECACHE_PREFIX >prefix-$0; echo $TREECACHE_DIR >dir-$0
 		until [ -e end-$0 ]; do sleep 0.05; done' $n {treecache-exec} &
 	jobs+=($!)
 	await test -s dir-$n

@@ -25,7 +25,7 @@ func TestTheCachesOwnStepsNeverEnterStorage(t *testing.T) {
 		"dead-node": {"", `as-user salloc -Q -N4 --no-kill sh -c 'touch granted; until [ -e go ]; do sleep 0.05; done; . ./login; ` + launch + `' &
 await test -e granted; kill -KILL $(cat /run/cluster/n4.slurmd.pid); touch go; wait $!`},
 		"ssh": {"", `echo n1 n2 n3 n4 >hosts
-as-user sh -c '. ./login; treecache run --hosts /shared/hosts --software /shared/storage/env -- true {treecache-exec} true'`},
+as-user sh -c '. ./login; treecache run --hosts /shared/hosts --software /shared/storage/env -- aprun true {treecache-exec} true'`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clients := inCentre(t, onStorage+c.script, c.quirk).counts(t).Clients

@@ -26,7 +26,7 @@ on n2 as-user treecache run --hosts hosts -- ssh n4 cat {treecache}/shared/stora
 
 func TestAKilledLauncherTakesItsCacheWithIt(t *testing.T) {
 	c := inCentre(t, `echo n1 n2 n3 n4 >hosts
-as-user treecache run --hosts hosts -- sh -c 'touch started; exec sleep 600' {treecache-exec} &
+as-user treecache run --hosts hosts -- aprun sh -c 'touch started; exec sleep 600' {treecache-exec} &
 await test -e started
 leftovers >running
 kill -KILL $(head -n1 /tmp/treecache-job-*-launcher/owner)

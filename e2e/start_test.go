@@ -45,7 +45,7 @@ func TestTheLauncherSendsTheProgramOnlyToSeeds(t *testing.T) {
 	for name, launch := range map[string]string{"slurm": "salloc -Q -N4 treecache run", "ssh": "treecache run --hosts hosts"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, `echo 'n[1-4]' >hosts
-as-user `+launch+` -- true {treecache-exec} true
+as-user `+launch+` -- aprun true {treecache-exec} true
 awk '$1 == "eth0:" { print $10 }' /proc/net/dev`, "private-tmp")
 			_, summary, _ := strings.Cut(c.stderr, "4 nodes, start ")
 			whole, _, _ := strings.Cut(summary, ".")

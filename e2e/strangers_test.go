@@ -55,7 +55,7 @@ func TestAFarmsLaterTaskRunsNoOtherUsersProgramOnARebootedHost(t *testing.T) {
 cat >farm <<'END'
 ssh -n n3 "${@@Q}"; touch between; until [ -e go ]; do sleep 0.05; done; ssh -n n3 "${@@Q}"
 END
-as-user treecache run -q --hosts hosts -- bash farm {treecache-exec} echo task & job=$!
+as-user treecache run -q --hosts hosts -- aprun bash farm {treecache-exec} echo task & job=$!
 await test -e between; dir=$(on n3 sh -c 'echo /tmp/treecache-job-4242-*')
 kill -KILL $(pgrep -u scientist --ns $(cat /run/cluster/n3.pid) --nslist net) || true
 on n3 sh -c 'umount -cl $(echo /tmp/treecache4242/same/*/0)/mnt; mount -t tmpfs none /tmp; mount -t tmpfs none /dev/shm'

@@ -226,9 +226,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 
-	if !f.allWrapped || f.cachesDaemonsOf(f.command) {
-		f.awaitStragglers(ctx)
-	}
+	f.awaitStragglers(ctx)
 	if err := cmp.Or(f.checkBrokenHosts(), f.checkOwnHost()); err != nil {
 		return err
 	}
