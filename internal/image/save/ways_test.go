@@ -30,7 +30,7 @@ func TestNothingIsSavedOrComparedFromBelowADirectoryThatWasMovedAndPutBack(t *te
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			disk := newSite(t, map[string][]byte{"env/lib/a": []byte("v1")})
+			disk := newSite(t, map[string][]byte{"env/lib/sub/a": []byte("v1")})
 			var moves atomic.Bool
 			s := disk.served(standin.Config{Restamp: func(a *fuse.Attr) {
 				if a.IsRegular() && moves.Swap(false) { // so the last name that is read has been found
@@ -38,8 +38,10 @@ func TestNothingIsSavedOrComparedFromBelowADirectoryThatWasMovedAndPutBack(t *te
 				}
 			}})
 			s.save()
-			s.settle()
-			f, _ := s.save()
+			s.settle() // so that no content is read again, which would look at the directories by itself
+			f, err := image.OpenFile(s.out)
+			require.NoError(t, err)
+			defer f.Close()
 			moves.Store(true)
 			require.ErrorContains(t, try(s, f), "changed while the tree was being read")
 		})
