@@ -82,6 +82,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | merged reads | with requests of 4 MiB: 1,232 operations to 473 | `TestAdjacentChunksAreOneRequestAndNoOthersAreRead` | [one-window](one-window.md) |
 | packs and checks that a node's jobs share | 16 array tasks: 25,300 operations to 16,300 | `TestJobsThatRunAtOnceFetchEachPackOnce`, `TestJobsOnANodeShareChecksButSeeEachChangeBeforeTheirInstant` | [many-jobs](many-jobs.md) |
 | reads of one file together, sharing one stat | 1.08 operations a chunk for 2 | `TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong`, `TestReadsThatEndDuringAStatShareOneThatFollowsThemAll` | [shared-proof](shared-proof.md), [storage-operations](storage-operations.md) |
+| rounds of looks above answers, on FUSE | 10,000 files: a first launch 63,500 operations to 39,000, a second 42,300 to 13,600 | `TestWhatADeepStackCostsStorage`, `TestASwapIsNotHiddenByAnotherAboveItDuringTheRound` | [shared-looks](shared-looks.md) |
 | batches across urgencies, and 48 reads to a stat on busy storage | shards at storage's cap: 1.23 operations a chunk to 1.10 | `TestADemandLetsABatchEndUnlessStorageIsSlowOrItHasNoCompany`, `TestEvenUrgentReadsFillLargeGroupsWhileStorageIsBusy` | [root-bulk-path](root-bulk-path.md) |
 | a shard is taken to be as long as the last two | storage 20 ms away: 12.5 s to 11.9 | `TestAShardIsTakenToBeAsLongAsTheShorterOfTheLastTwo` | [root-bulk-path](root-bulk-path.md) |
 | a large job's cold shards go to keepers by a proxy | traffic on 200 nodes: 7 times to 4 (simulated) | `TestColdShardsOfALargeJobLeaveTheTrees` | [root-bulk-path](root-bulk-path.md) |
@@ -185,6 +186,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [pins-at-planning](pins-at-planning.md) | Who fixes the directories around a job, and when? | |
 | [storage-operations](storage-operations.md) | How few storage operations can a proof take? | entries in two forms |
 | [shared-proof](shared-proof.md) | When should a read wait for others to share its proof? | |
+| [shared-looks](shared-looks.md) | How can the looks above each answer be made cheap? | |
 | [remembered-launches](remembered-launches.md) | How can a launch reuse the last one's reads, and prove each with one operation? | its file format, and its locks; its order file |
 | [memory-as-snapshot](memory-as-snapshot.md) | Can what a launch remembers be stored, and sent, as a snapshot? | the root as writer; the memory's own read-ahead |
 | [second-launch](second-launch.md) | Why was a second launch slower than its operations? | the order moved by sweeps |

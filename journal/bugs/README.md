@@ -901,7 +901,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
 | limit | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |
 | refused | [`bare-argument-skips-snapshot`](bare-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `data` reads live storage, and the job exits 0 |
-| open | [`busy-fuse-storage-slows-preload`](busy-fuse-storage-slows-preload.md) | On busy FUSE storage, a preload of small files takes a third longer than it did |
+| fixed | [`busy-fuse-storage-slows-preload`](busy-fuse-storage-slows-preload.md) | On busy FUSE storage, a preload of small files took a third longer than it had |
 | fixed | [`clients-chdir-export-none-refused`](clients-chdir-export-none-refused.md) | With the project on PATH and --export=NONE, `srun --chdir $PWD bin/solver` is refused |
 | fixed | [`clients-exec-mark-breaks-task-farms`](clients-exec-mark-breaks-task-farms.md) | {treecache-exec} no longer works under xargs -I% or -I@, or through two shells as in `parallel ssh` |
 | fixed | [`clients-login-prefix-differs-from-jobs`](clients-login-prefix-differs-from-jobs.md) | A path that a launch on a login node stores no longer works in jobs with whole nodes, and neither launch says "temporary" |
