@@ -601,7 +601,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 |---|---|---|
 | refused | [`user-private-tmp-plain-srun-finds-no-input`](user-private-tmp-plain-srun-finds-no-input.md) | Where each step has its own mount namespace, a process that is not wrapped finds nothing under the prefix, and the job exits 0 |
 | limit | [`rank-srun-private-tmp-finds-no-input`](rank-srun-private-tmp-finds-no-input.md) | Where each step has its own mount namespace, a rank's own plain `srun` finds no input, and the job exits 0 |
-| open | [`marked-script-on-login-node-finds-no-input`](marked-script-on-login-node-finds-no-input.md) | A script whose line has `{treecache-exec}` finds no input on a login node, and the job exits 0 |
+| refused | [`marked-script-on-login-node-finds-no-input`](marked-script-on-login-node-finds-no-input.md) | A script whose line has `{treecache-exec}` finds no input on a login node, and the job exits 0 |
+| fixed | [`start-with-mistyped-flag-goes-on`](start-with-mistyped-flag-goes-on.md) | A script goes on with no cache after `treecache start` has refused a mistyped flag |
+| refused | [`exclude-with-start-does-nothing`](exclude-with-start-does-nothing.md) | `start --exclude DIR` is accepted, and a step that names DIR by the prefix still gets the cache |
 | fixed | [`noatime-login-finds-no-input`](noatime-login-finds-no-input.md) | With `/tmp` mounted `noatime`, a script under `salloc` finds no input under the prefix, and the job exits 0 |
 | fixed | [`tools-symlinked-path-skips-snapshot`](tools-symlinked-path-skips-snapshot.md) | Where a snapshot is served only by the prefix, paths that reach it through a symlink (such as `/scratch`) read live storage, with exit 0 |
 | fixed | [`user-exclude-ignored`](user-exclude-ignored.md) | `--exclude DIR` is accepted and does nothing if DIR is beside the code, or is a symlink in a directory that was reached by a symlink |
