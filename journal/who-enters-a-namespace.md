@@ -21,7 +21,7 @@ So `Relocation.MissedBy` follows each word of the command, at the launch, at eac
 
 | option | result |
 |---|---|
-| no namespace for anybody | Tried elsewhere, and not repeated: it ends nine rows, but modules with RPATHs are then cached only at a site. |
+| no namespace for anybody | Reported of an earlier try, and not repeated: it ends nine rows, but modules with RPATHs are then cached only at a site. |
 | warn, as before | The leak stays, in a job that named no such risk. |
 | **the rule** | Three rows are refused, and [one is fixed](bugs/link-in-place-reached-indirectly.md). Seven stay as limits that a user with a further group must ask for. [One limit is new](bugs/console-script-sees-unnoticed-edit.md). |
 | also delete the ranks' `srun` shim and the fork agent | Not done. Neither serves scripts, and without them a wrapped rank's workers [read and write live storage](bugs/clients4-workers-miss-in-place.md) again. |

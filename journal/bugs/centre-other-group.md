@@ -12,7 +12,7 @@ Case: `centre-other-group`. Section: 6. Status: limit.
 
 **Attempt.** Commit 1cbbe151 put an overlay on the prefix, with a top directory that only the job's user can pass. It was ported only far enough to be checked with two users and root, and the next commit removed it.
 
-| caller | today | with the overlay |
+| caller | without the overlay | with the overlay |
 |---|---|---|
 | the user under `sg` | `EACCES` | reads |
 | root or another user, by the path | `EACCES` | `EACCES` |

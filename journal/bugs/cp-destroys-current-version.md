@@ -13,7 +13,7 @@ Case: `cp-destroys-current-version`. Group: `kept`. Status: limit.
 | The append-only attribute | It stopped `cp`, but also `rm` and `chgrp`. It takes root to set, and NFS has none. |
 | fs-verity | The file system did not support it. NFS has none either. |
 | FILE is a link to a directory | `cp backup FILE` exited 0 and restored nothing, and `cp FILE backup` failed. |
-| FILE is a copy of the version | The version was safe. Not built in: each save would write and keep twice the bytes, 400 GB for the brief's input, and going back or keeping a version by a symlink would have the same bug. |
+| FILE is a copy of the version | The version was safe. Not built in: each save would write and keep twice the bytes, 400 GB for an input of 200 GB, and going back or keeping a version by a symlink would have the same bug. |
 
 **Why it stays.** `cp` opens what FILE leads to and truncates it, and no code of ours runs meanwhile. If FILE leads to the bytes that jobs read, only storage could refuse, and shared storage has nothing that binds root.
 If it does not, it is a second copy, or `cp FILE backup` saves no snapshot. `cp --remove-destination` replaces the link and is safe.
