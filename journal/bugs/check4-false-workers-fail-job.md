@@ -17,3 +17,5 @@ Case: `check4-false-workers-fail-job`. Section: 6. Status: limit.
 **At a centre.** It shows only with a tree in place. A host with no cache has no cover either, and nothing tells whether a process read storage there. The holder would have to cover that tree with a mount that holds its callers.
 
 **Why it is a limit.** Commit 4f2d3628 deleted the signs. This script was then right, but [eight tests of workers that found no input failed](../scripts.md). The form with a bare mark starts steps itself, so its failure is now the rule.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

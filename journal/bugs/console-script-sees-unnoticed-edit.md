@@ -22,3 +22,5 @@ The same holds for any ordinary path that a rank builds for itself, and for what
 **Remedy.** Save again after each change, or add `--in-place`. A child can also be started as `sys.executable -m MODULE`.
 
 **Test.** The script, expected to fail. With `CONTROL=1` it gives `--in-place`, and is right.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -17,3 +17,5 @@ Case: `cp-destroys-current-version`. Group: `kept`. Status: limit.
 
 **Why it stays.** `cp` opens what FILE leads to and truncates it, and no code of ours runs meanwhile. If FILE leads to the bytes that jobs read, only storage could refuse, and shared storage has nothing that binds root.
 If it does not, it is a second copy, or `cp FILE backup` saves no snapshot. `cp --remove-destination` replaces the link and is safe.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -12,3 +12,5 @@ Case: `exec-joins-earlier-job-long-before-its-node`. Group: `one-view`. Status: 
 **Test.** `testbed/known/testdata/exec-joins-earlier-job-long-before-its-node.sh` shows it.
 
 **Why it is a limit.** That proof stands while `exec --dir` keeps its documented form.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit, as long as `exec` need not name its job.

@@ -15,3 +15,5 @@ The job does fail: in five more runs ranks read new bytes in three, and every no
 Only on paper: Landlock cannot deny a directory whose parent it allows, and to allow only the siblings would deny new output beside the tree.
 
 **Why it is a limit.** The kernel drops the mount and finishes the rank's walk in one system call, and tells others afterwards. Nothing shows before ranks start that a tree will be swapped. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -20,3 +20,5 @@ It could put the shims on `PATH`, but that rewrites a variable of the user's she
 The program could leave word for `stop`. But a job that was submitted from that shell ran it too, and such a job can outlive it, when any user could put another at its path.
 
 **Why it is a limit.** [`start` stays](../scripts.md), and where its script will later `cd` is in neither the command nor the layout. The attempts above failed, and were not repeated.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

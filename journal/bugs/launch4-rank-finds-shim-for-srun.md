@@ -12,3 +12,5 @@ Case: `launch4-rank-finds-shim-for-srun`. Section: 5. Status: limit.
 
 **Why it is a limit.** To wrap a rank's `srun`, something of ours must be found first under that name, and `command -v` prints what is found first. An exported function [was built, and gave other wrong answers](clients4-script-path-passes-shim.md).
 To delete the shim would bring back [a silent wrong answer](clients4-workers-miss-in-place.md) in place of a loud one. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -19,3 +19,5 @@ To bar the prefix on that host, as on a login node, needs room in the `/tmp` tha
 **Why no fix can spare good jobs.** No process of ours runs on that host, and the other hosts see the same calls as in a job that never goes there. So the two get the same verdict, and one of them is wrong. Only a mount that root keeps on every host, as a site installation does, tells them apart.
 
 **Why it is a limit.** That proof stands, and [a plain `run -- srun` may leave a broken host idle](../scripts.md). With a script in its place, the launch is refused.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

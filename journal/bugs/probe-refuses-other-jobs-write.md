@@ -10,3 +10,5 @@ A probe that storage has stalled for over 2.5 s can also end after the ranks hav
 The prober cannot know of writers on other machines. The options that were tried are in that bug's file and in [the decision](../quota.md).
 
 **The only cure** is never to probe, which makes every second launch slow by default on such storage. A user can choose that with `--no-remember`, or move the memory with `TREECACHE_MEMORY`.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit, as long as launches probe at all.

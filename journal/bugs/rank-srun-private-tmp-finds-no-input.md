@@ -11,3 +11,5 @@ Case: `rank-srun-private-tmp-finds-no-input`. Group: `past-the-cache`. Status: l
 It also changed the `PATH` of every rank at such a centre with no flag, which rule 4 bars, and would have brought them all [the shims' own wrong answer](shim-hides-real-launcher.md).
 
 **Test.** Its script. With `treecache run -- srun` in the rank it is right.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit, though a trial step could show the case to `srun --multi-prog` on a login node, which was not built.

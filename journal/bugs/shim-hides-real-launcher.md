@@ -15,3 +15,5 @@ An exported shell function makes `command -v` print a bare name, whose directory
 Links to the launcher's neighbours beside the shims would be more invented files, would be wrong after a `module swap`, and would still end with the job.
 
 **Why it is a limit.** [Scripts keep their shims](../scripts.md). A script that runs `srun` and one that asks `command -v srun` make the same search, with the same calls, so no file on `PATH` can answer them differently. Only the script's text tells them apart, and that is not read. So it cannot be refused before ranks start either.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -8,3 +8,5 @@ Case: `silent-scheduler-finds-no-files`. Group: `past-the-cache`. Status: limit.
 **Test.** `testbed/known/testdata/silent-scheduler-finds-no-files.sh`.
 
 **Why it is a limit.** The launch has no job, no host file, and a command that is no known launcher. All that treecache is given is then the same as for a script that stays on this machine, and no process of ours runs on the others. Any refusal or failure would hit both.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

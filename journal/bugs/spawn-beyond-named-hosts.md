@@ -25,3 +25,5 @@ The same must follow with no `--hosts`, if the other machine lacks treecache at 
 
 **Why it is a limit.** The table has every kind of program that could be the agent. Nor does the line show the case: it does not say whether ranks will spawn, and `MPI_Comm_spawn` can name further hosts itself.
 To delete the fork agent would end this row, and bring back [workers that read and write live storage](clients4-workers-miss-in-place.md) in every job that spawns. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

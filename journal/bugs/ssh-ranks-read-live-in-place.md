@@ -13,3 +13,5 @@ The command does not show whether a rank will call `ssh`, so there is nothing to
 **Remedy.** Start workers with `srun`, or give them paths under the prefix. At a site installation every process sees the tree.
 
 **Test.** The script, expected to fail.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -16,3 +16,5 @@ Case: `userns`. Section: 12. Status: limit.
 **What was done.** By [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group enters one only with `--in-place`. This row is now that flag's limit.
 
 **Test.** The script still shows it. `TestACopyKeepsItsGroupUnlessTheUserAsksForInPlace` shows that `--software` and `--snapshot` keep the group, also in a directory with `g+s`.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

@@ -15,3 +15,5 @@ Since that note, every live `run` fails for any error, on purpose: nobody need w
 **Fixed in part.** The child now counts in its rank's run, so it is not killed and the batch job is not ended. That ending was why the script failed in its set-up. `TestARunReportsTheErrorOfAChildThatHasAnEnvironmentOfItsOwn` failed without the fix.
 
 **Why the rest is a limit.** With that fix the other run still failed, 3 of 3. To spare it was the rule's first form, which gave [a wrong answer](verdict-background-run-takes-error.md). A run that uses another's results gets them by a socket or an ordinary file, which the cache never sees, so it looks just like one that does not.
+
+**Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.
