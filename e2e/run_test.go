@@ -50,7 +50,7 @@ func TestRunNamesWhatIsWrong(t *testing.T) {
 }
 
 func TestAFailedStartFailsTheScript(t *testing.T) {
-	for flags, says := range map[string]string{"--path /no/such": `"/no/such"`, "--sofware .": "unknown flag", "stray": "unexpected argument"} {
+	for flags, says := range map[string]string{"--path /no/such": `"/no/such"`, "--no-such-flag .": "unknown flag", "stray": "unexpected argument"} {
 		r := startProgram(t, "sh", "-c", `eval "$("$0" start `+flags+`)"; echo went on`, treecachePath).wait(t)
 		assert.Equal(t, result{"", r.stderr, 1}, r)
 		assert.Contains(t, r.stderr, says)
