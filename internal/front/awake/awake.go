@@ -5,6 +5,7 @@
 package awake
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 
 // A Clock knows when its process was suspended, if something was waiting or had just begun then. The zero value is ready.
 type Clock struct {
+	// Beat replaces beat in tests. With a long one, a sleep on a simulated clock is a suspension.
+	Beat time.Duration
 	// touched says that Touch has been called since the last beat.
 	touched atomic.Bool
 
@@ -48,7 +51,7 @@ func (c *Clock) count(waiters int) {
 	c.waiting += waiters
 	if !c.beating {
 		c.beating = true
-		time.AfterFunc(beat, c.tick)
+		time.AfterFunc(cmp.Or(c.Beat, beat), c.tick)
 	}
 }
 
@@ -57,7 +60,7 @@ func (c *Clock) tick() {
 	defer c.mu.Unlock()
 	c.look(time.Now())
 	if c.beating = c.touched.Swap(false) || c.waiting > 0; c.beating {
-		time.AfterFunc(beat, c.tick)
+		time.AfterFunc(cmp.Or(c.Beat, beat), c.tick)
 	}
 }
 
@@ -75,8 +78,9 @@ func (c *Clock) Watch() (done func()) {
 	return func() { c.count(-1) }
 }
 
-// After returns when d will have passed since from, but for the suspensions so far.
-func (c *Clock) After(from time.Time, d time.Duration) time.Time {
+// Left returns how much of d is left since from, not counting suspensions. It returns no time of
+// day, since a suspension could come before its caller has compared that with the present.
+func (c *Clock) Left(from time.Time, d time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.look(time.Now())
@@ -86,5 +90,5 @@ func (c *Clock) After(from time.Time, d time.Duration) time.Time {
 			end = end.Add(min(g.to.Sub(g.from), g.to.Sub(from)))
 		}
 	}
-	return end
+	return end.Sub(c.seen)
 }

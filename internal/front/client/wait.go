@@ -118,7 +118,7 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	if brief {
 		patience /= 2
 	}
-	left := func() time.Duration { return time.Until(c.Clock.After(began, patience)) }
+	left := func() time.Duration { return c.Clock.Left(began, patience) }
 	for over := false; !over; over = ctx.Err() != nil || left() <= 0 {
 		select {
 		case <-w.done:

@@ -99,6 +99,28 @@ func TestTheRetriesOfAStuckReadShareItsDeadline(t *testing.T) {
 	})
 }
 
+func TestASuspensionThatBeginsWhileADeadlineIsWorkedOutDoesNotEndTheWait(t *testing.T) {
+	const suspension = 30 * time.Second
+	for _, at := range []time.Duration{0, time.Second, 10 * time.Second} {
+		withTimer(t, nil, func(t *testing.T, tm *timer) {
+			tm.fs.Clock.Beat = forGood
+			defer tm.fs.Clock.Watch()()
+			const first = 5 * time.Second
+			due := time.Now().Add(first + at)
+			var suspended atomic.Bool
+			tm.fs.history.callOf = func(caller) pathCall {
+				if time.Now().After(due) && !suspended.Swap(true) {
+					time.Sleep(suspension)
+				}
+				return pathCall{path: "/a/b"}
+			}
+			a, _ := tm.lookup(fuse.FUSE_ROOT_ID, "a", first)
+			_, took := tm.lookup(a, "b", forGood)
+			assert.Equal(t, tm.fs.history.tick()+suspension+callPatience-first, took, "a gap begins at the look before it")
+		})
+	}
+}
+
 func TestTheRequestsOfOneReadShareADeadline(t *testing.T) {
 	withTimer(t, nil, func(t *testing.T, tm *timer) {
 		assert.Equal(t, callPatience, tm.read(0, 1<<17, 15*time.Second)+tm.read(1<<17, 1<<17, 0)+tm.read(2<<17, 1<<17, forGood))

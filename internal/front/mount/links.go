@@ -141,7 +141,7 @@ func (fs *fileSystem) linkFor(w *wait, child, plain view.Node) (seen view.Node, 
 	if !differs || !job.WithinAny(dir, fs.InPlace) {
 		return prefixed, true, nil
 	}
-	if came, err := fs.cameByPrefix(w.caller, w.name, time.Until(w.ownDeadline())); came || err != nil {
+	if came, err := fs.cameByPrefix(w.caller, w.name, w.ownLeft()); came || err != nil {
 		return prefixed, false, err
 	}
 	return retargeted{child, child.Entry().Target, false}, false, nil
