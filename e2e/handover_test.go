@@ -50,7 +50,8 @@ for word in first second; do
 	treecache run -q --in-place work/in -- srun cat $DATA/f 2>&1 | tee log | uniq
 done
 eval "$(treecache start -q --in-place work/in)"
-while sleep 0.05; do :; done & monitor="$monitor $!"
+# A command that had DATA among its variables would count, whenever a look caught it. Every look sees the long pause.
+for pause in 0.05 1000; do (unset DATA; while sleep $pause; do :; done) & monitor="$monitor $!"; done
 (timeout 100 treecache stop; true) 2>&1 | tee log
 echo third >work/in/f
 cat $DATA/f
