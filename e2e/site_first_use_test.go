@@ -60,6 +60,22 @@ func TestAFirstUseGetsNoInventedNameOrKind(t *testing.T) {
 	assert.Equal(t, "missing\nshared/storage\n", c.stdout)
 }
 
+// The test centre's machines share their top directory, so this gives n4 a copy.
+const n4HasItsOwnTop = `CENTRE_PREPARE=on n4 sh -ec 'mount --make-private /; mount --make-private /tmp; mount --mkdir -t tmpfs -o mode=755 --make-unbindable none /tmp/top
+for d in /*; do if [ -L $d ] || [ $d = /etc ]; then cp -a $d /tmp/top; else mount --mkdir --rbind $d /tmp/top$d; fi; done
+cd /tmp/top; mkdir old; pivot_root . old; mount --make-rprivate /old; umount --lazy /old; mount --make-shared /'`
+
+func TestANodeThatLacksATopNameAgreesWithTheOthers(t *testing.T) {
+	c := inCentre(t, `mkdir /unlisted disk; touch disk/input
+for node in n1 n2 n3; do on $node bindfs /shared/disk /unlisted; done
+cat >job <<'JOB'
+#!/bin/sh
+for node in n4 n1 n4; do ssh $node 'test -e /treecache/unlisted/input; echo $?'; done
+JOB
+batch -N4 job`, "treecache", n4HasItsOwnTop)
+	assert.Equal(t, "0\n0\n0\n", c.stdout)
+}
+
 func TestAHeterogeneousJobIsRefusedTheAutomaticCache(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		// Only the backfill scheduler starts such jobs.

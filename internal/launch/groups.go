@@ -15,7 +15,7 @@ import (
 func checkGroups(ofJob, ofListener []int) error {
 	for _, group := range ofJob {
 		if !slices.Contains(ofListener, group) {
-			return fmt.Errorf("the node does not list you in the job's group %d: use `treecache run` or ordinary paths until the centre's nodes know that group", group)
+			return fmt.Errorf("the node does not list you in the job's group %d: until it does, use other nodes, or do without the cache", group)
 		}
 	}
 	return nil
