@@ -36,9 +36,10 @@ The first version unmounted other users' in the prolog, and so left the job's ow
 ## Costs
 
 - A site must restart `treecache-view` once. Until then launches outside jobs are refused, unless they can use a directory that a prolog has made.
+- A job that has whole nodes and began before the upgrade has no such directory, and the service cannot start under it. Its next `treecache run` is refused, as an independent tester (a model) saw. The changelog says to drain first.
 - Paths that were saved under `/tmp/treecacheUID` at a site no longer work.
 - A launch cannot mix machines with and without an installation, since the prefix has one name on all. A host that differs from the launcher fails with that reason.
-- Under `unshare -r` the user's number is another, so the launch is refused. This was read from the code.
+- Under `unshare -r` the user's number is another, so the launch is refused. An independent tester (a model) ran that. Under `unshare -c` it works.
 - Containers that bind `/tmp` by default no longer see such a prefix without `--bind {treecache}`, which the recipe has.
 
 **Tests.** `e2e/site_prefix_test.go`, with two users.

@@ -203,7 +203,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | limit | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
 | refused | [`centre-heterogeneous-job`](centre-heterogeneous-job.md) | At a centre, each component of a heterogeneous job has its own snapshot |
 | limit | [`centre-other-jobs-mount`](centre-other-jobs-mount.md) | At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed |
-| limit | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, two kinds of step still start in `/tmp` |
+| open | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, two kinds of step still start in `/tmp` |
 
 ## 7. The launcher changes the command
 
@@ -824,7 +824,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
 | refused | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
 | limit | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
-| limit | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
+| open | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
 | refused | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
 | limit | [`step-zero-misses-signal`](step-zero-misses-signal.md) | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
@@ -958,3 +958,5 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`writers-lock-unseen`](writers-lock-unseen.md) | A reader gets zeros from an HDF5 file that a writer has locked, where storage refuses it |
 | fixed | [`snapshot-keeps-locked-file`](snapshot-keeps-locked-file.md) | A snapshot that is saved while a writer has a file locked serves it to readers that lock |
 | fixed | [`lock-takes-other-links-error`](lock-takes-other-links-error.md) | A shared lock on an unchanged file gives ESTALE because the directory of another hard link to it was renamed |
+| fixed | [`trap-denies-other-nodes-storage`](trap-denies-other-nodes-storage.md) | Before a job's cache had started, one node found no file that the others had |
+| open | [`site-first-node-lacks-top-directory`](site-first-node-lacks-top-directory.md) | If a job's first node lacks a top-level directory, the automatic cache has none of that storage |

@@ -22,3 +22,5 @@ And by the code, if the holder, the listener and the standby are all killed, cal
 So a watch is too late once the connection has ended, and each further keeper is only one more process to kill.
 
 **Not tried.** systemd can keep descriptors for a service that it restarts. That might end this, at the price of more code that runs as root. The test centre has no systemd to try it on.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit by its failed attempts, though not by proof, since systemd remains untried.

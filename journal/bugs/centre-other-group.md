@@ -23,3 +23,5 @@ Case: `centre-other-group`. Section: 6. Status: limit.
 So any user could hang a daemon of root's that looks at open files. The other user could not get in unaided.
 
 **In part.** A `treecache run` or `start` that is itself under another group now does without the installation, and so has a prefix that it can enter: `TestALaunchUnderAnotherGroupHasAPrefixThatItCanEnter`. No command shows an `sg` further inside a script.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

@@ -1,6 +1,6 @@
 # At a centre, two kinds of step still start in `/tmp`
 
-Case: `centre-step-still-in-tmp`. Section: 6. Status: limit.
+Case: `centre-step-still-in-tmp`. Section: 6. Status: open.
 
 **Found by** the developer (a model) of the `SrunProlog`.
 
@@ -14,3 +14,5 @@ Case: `centre-step-still-in-tmp`. Section: 6. Status: limit.
 So the variables of such a task were compared with those of one that was meant for `/tmp`, on Slurm 24.11. They differed only in the step's number, ports and process ID, and none named the directory.
 
 An `srun` on a login node could ask the job's nodes for their covers, by `sbcast`. That was not built, since every step of every job would wait for it. [A SPANK plugin](../holder.md#a-working-directory-in-the-cache) would mend both.
+
+**Open again.** An independent tester (a model) ran the script, which showed both kinds, and does not agree that the first is a limit. [A `cli_filter.lua`](site-step-runs-briefly-in-tmp.md) refused an `srun` with both `--prolog` and `--epilog`, in a job and on the login node (one run each). It does not help the second kind.

@@ -18,3 +18,5 @@ It also missed a child that was still in `exec` of a cached program (`launch4-st
 The cache can stay for both, which was built and undone, or the job can fail for both, which fails right jobs, or it can end. Once it has ended nothing of ours is left to see the child's next call. No command shows beforehand that it leaves a child.
 
 **With `/treecache`** the name outlives the cache, so a cache that stays costs one at most and ends with the job. There the script is right, and with no installation it still shows (one run each).
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

@@ -11,3 +11,5 @@ Case: `handover-worker-typed-in-login-sees-two-views`. Group: `later`. Status: l
 
 **A second attempt** was to record who has used the view, by `fanotify` on its mount. Root may not mark that mount (`EACCES`), so it took a process of the user's with `CAP_SYS_ADMIN`.
 That saw a `cat` but no `stat`, so a worker that only tests for files would still see two views. It would also add an event to each open of every rank. It was not built further.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

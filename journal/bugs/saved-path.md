@@ -16,3 +16,5 @@ Both gave a real `sys.executable`, but also the real `site-packages`, so that no
 **Why it is a limit.** The path is used after the job, when no process of the user's need be on the node, and a missing name is answered by the kernel. So only something that root keeps there can answer, which is `/treecache`.
 A prefix on shared storage would last, but [hangs every node with storage](seen-prefix-runs-strangers-program.md). The script still shows the bug.
 A site's [other prefixes](../site-prefixes.md) are safe from other users, but lead nowhere between launches too.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

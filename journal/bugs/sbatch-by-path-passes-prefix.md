@@ -21,3 +21,5 @@ But it also got it when the rank had set `INPUT` to something else, which is a n
 The test of that refusal found that its remedy failed too: as the program of `srun`, a plain `sbatch` had no shim unless a variable held the prefix. It has one now. `TestACommandThatNamesSbatchByItsPathIsRefused` covers both.
 
 **What is left** is a call inside a script or program, which rule 5 keeps us from reading. The script still shows that. With `/treecache` it is right (one run each).
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

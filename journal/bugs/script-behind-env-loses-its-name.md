@@ -20,3 +20,5 @@ The script as it is has the right name, but its `#!` line starts the uncached in
 **Why it is not refused.** The command shows that the name will differ, but not that anything depends on it. That is in a later `pkill`, which rule 5 keeps us from reading. A refusal would stop every `srun env X=1 torchrun`.
 
 **Runs.** The script shows the bug with no installation, and also under `run` with `/treecache` (one run each). So `/treecache` does not end this one.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

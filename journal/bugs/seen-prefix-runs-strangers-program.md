@@ -17,3 +17,5 @@ The second is safe, but has every node ask storage on its walks to the prefix, a
 
 **What is left** is a machine with no site installation, where the script still shows the bug, and a `--dir` that the user gives to `node` or `local`, which is the prefix's place by their own choice.
 Nothing in a command shows that a path will be saved, so a refusal would have to stop every launch on such a machine.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

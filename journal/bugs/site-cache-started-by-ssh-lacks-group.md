@@ -10,3 +10,5 @@ Case: `site-cache-started-by-ssh-lacks-group`. Group: `site-view`. Status: limit
 **Attempts.** The prolog's variables, the extern step's processes and `scontrol getent` gave no groups, on Slurm 22.05 or 24.11. Not built: a step that only prints its groups would take one of the job's step numbers, and make the cache's start wait for the controller.
 
 **In part.** If the group owns the file, the denial reaches the cache and ends the job: `TestADenialForAGroupThatOnlyALaterStepHasEndsTheJob`.
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

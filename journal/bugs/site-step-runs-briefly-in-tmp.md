@@ -1,5 +1,5 @@
 # With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script
-Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: limit.
+Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: open.
 
 **Found by** the developer (a model) who took the `TaskProlog` out.
 
@@ -26,3 +26,7 @@ Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: limit.
 
 An earlier try is reported to have held the step until its job had ended, which took 125 s. That was not repeated.
 A centre with no containers can stop both by the packaged `TaskProlog`. A SPANK plugin would do so everywhere.
+
+**Open again.** An independent tester (a model) ran the script, which showed the bug, and does not agree that it is a limit. With `CliFilterPlugins=lua`, a `cli_filter.lua` of six lines refused a working directory under `/treecache`.
+`sbatch --wait` and `srun` then exited 1 before any task ran (one run each, on Slurm 22.05).
+It was not built: it needs Slurm's Lua plugin, a centre has only one such file, and the trial also refuses jobs on shared nodes, which can enter that directory.

@@ -16,3 +16,5 @@ Case: `step-zero-misses-signal`. Status: limit.
 | refuse | the signal comes later, from another command |
 
 **Runs.** The script shows the bug with no installation, and at a site on shared nodes. With `/treecache` it is right, since the listeners start the cache (one run each).
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

@@ -9,3 +9,5 @@ Case: `submitted-script-names-prefix`. Group: `later`. Status: limit.
 Python cannot be given its real path either: both ways that were [tried](saved-path.md) left its packages uncached. The command does not show that its program will write such a script.
 
 **Runs.** The script shows the bug with no installation, and is right with `/treecache` (one run each).
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

@@ -15,3 +15,5 @@ Case: `unseen-srun-waits-for-cache`. Section: 9. Status: limit.
 **Why it is not refused.** The job's shape shows only that such a call would wait. Whether the script makes one is inside the script, and the same job is right with a plain `srun`, as the script's control shows.
 
 **Runs.** The script now runs as a batch job, since a script on a login node is refused. It shows the bug with no installation, and is right with `/treecache` (one run each).
+
+An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

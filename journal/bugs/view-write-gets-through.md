@@ -15,3 +15,5 @@ Case: `view-write-gets-through`. Group: `harmless-site`. Status: limit.
 
 **Why it stays.** A mount either arrives in the view with its original's flags, or does not arrive until the service has copied it. So one gap or the other is there for as long as the service needs.
 A fixed list of binds has neither, but cannot show what is mounted later. It would refuse every `site.conf` that lists automounted storage, and those must keep working. The write needs the user's own rights, and lands where the ordinary path would put it.
+
+An independent tester (a model) ran the script, which showed the first write, and agrees by reasoning alone: no command of ours comes before that write, so nothing can refuse it.
