@@ -42,7 +42,7 @@ Sixty ranks with a deadline of 6 s are held if that is over 3.1 ms. Mock storage
 So the job is held only if the second stat queues behind the first, and a slow root would space them out. That was inferred from the code, the estimates above and the reads at the release.
 Ninety ranks are held at 2.5 ms too. The tests' assertions are the same, and `TestAJobOfMiddleSizeIsHeldOnlyIfTheFirstStatsWereSlow` now covers the estimate on a simulated clock.
 
-The product is unchanged. So on storage that serves under 400 operations a second and answers a lone stat quickly, a job of under 375 ranks may start unheld, unless `--storage-ops` is given. No error from that was seen.
+The product is unchanged. So on storage that serves under 400 operations a second and answers a lone stat quickly, a job of under 375 ranks may start unheld, unless `--storage-ops` is given. [That can give ranks an error](bugs/unheld-job-overloads-storage.md).
 
 A wrong guess: at first I took that failure for nodes that had started too late to load anything during the hold.
 
@@ -52,6 +52,30 @@ A wrong guess: at first I took that failure for nodes that had started too late 
 With one more that now waits for storage's first refusal, they ran 20 times each. The only failure was the one above.
 
 Most other sleeps in `e2e` are the length of a fault or wait for a clock. A few, such as the second before a job is suspended, can only make a slow run prove less. They stay.
+
+## The second reader's check
+
+An independent tester (a model), who wrote none of this, compared each changed test with 57faf446. Nothing had to be restored.
+
+| change | judgement |
+|---|---|
+| 90 ranks in place of 60 | The old tests took for granted a hold that the product does not promise at that size. The faults, deadlines and assertions are the same, and more ranks must be served. What their failure hinted at now has a row and a script. |
+| Five faults at the gate | As strict. Each comes after as many reads as before, or one more, and now always meets a read that is under way. |
+| `tcfault`'s scenarios, one to a subtest | Stricter: each must show its own fault. The seed never depended on the order, and `reboot-members` and `majority` still add up to 5 to 9 crashes. Jobs no longer crowd each other, which no test had asked for. |
+| The outage test waits for a refusal | Stricter. Its 2 s stay, and it can no longer pass with a root that has not tried. |
+
+All 119 tests that call `ownCores` had a verdict of their own in a whole run. On 4 cores, three of them passed, and a test that asked for 8 cores ran too.
+Two that were made to fail there, as the user and as root, each failed the run.
+
+## Other tests that failed once under load
+
+| test | finding |
+|---|---|
+| `TestAJobThatIsSuspendedForLongerThanItsDeadlineGoesOn` | See [the race at the thaw](bugs/suspension-between-two-looks.md). |
+| `TestAScriptsPipelineAndMonitorsKeepNoView` | The test was wrong. Its later monitor ran `sleep 0.05` with a variable that names the view, which counts as use by the documented rule. It passed only when two looks in a row missed that process: with `sleep 1000` it failed at once, with the same message. The monitor now lacks that variable, and a second one is always there to be seen. |
+| `TestAHostWithNoCacheFailsOnlyAJobThatMayHaveSentWorkersThere` | One subtest could not start a process, at the limit on process IDs. In the other, at the same time, the job exited 0 though a worker had missed its input. **No cause is proven.** The verdict needs the news that a healthy host was used. A front sends that in the background, and the last poll does not wait for it, so a front that dies or stalls just then loses it. The job is then [one with a lone worker](bugs/lone-worker-absent-cache.md). |
+| `TestALaunchDoesWithoutAStalledHomeOrSnapshotThatItDoesNotNeed` | Its stopped `bindfs` had ended by the second launch, in a run that was at that limit. Both launches ran. What ended it was **not found**. |
+| The `conda` job of `TestOrdinaryJobsAreTheSameWithAndWithoutTheCache` | It had not ended after 720 s, and takes 123 to 234 s otherwise. Its log is printed only at its end, so nothing shows where it stood. **Not found.** |
 
 ## Not measured
 

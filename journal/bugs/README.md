@@ -334,6 +334,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
 | limit | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
+| open | [`unheld-job-overloads-storage`](unheld-job-overloads-storage.md) | A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -405,6 +406,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
 | limit | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
 | fixed | [`next-front-hangs-at-once`](next-front-hangs-at-once.md) | A read of stalled storage passes 30 s if its front dies, and the next hangs in its first second |
+| fixed | [`suspension-between-two-looks`](suspension-between-two-looks.md) | A job that was suspended while a wait worked out its deadline got EIO at the thaw |
 
 ## 11. Smaller broken promises
 
