@@ -77,6 +77,8 @@ Two that were made to fail there, as the user and as root, each failed the run.
 | `TestALaunchDoesWithoutAStalledHomeOrSnapshotThatItDoesNotNeed` | Its stopped `bindfs` had ended by the second launch, in a run that was at that limit. Both launches ran. What ended it was **not found**. |
 | The `conda` job of `TestOrdinaryJobsAreTheSameWithAndWithoutTheCache` | It had not ended after 720 s, and takes 123 to 234 s otherwise. Its log is printed only at its end, so nothing shows where it stood. **Not found.** |
 
+Repeated side by side, they passed 16 of 18, 22 of 25 subtests, 6 of 6 and 1 of 1, in the table's order from its second row. All five failures showed a `fork` or a thread refused at the limit on process IDs.
+
 ## Not measured
 
 The whole CI was not timed with this change on a quiet machine. `tiny-caches` needs more than the 2,500 process IDs that these runs had, so it was not seen to pass on 8 cores.
