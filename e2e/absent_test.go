@@ -52,13 +52,13 @@ resume; wait $!; await clean`)
 }
 
 func TestACacheThatDiedWithNoRankFailsTheJobIfOthersCouldHaveComeForIt(t *testing.T) {
-	const front, agent = `ruin $(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -f '^treecache front-process')`, `end $(on n3 sh -c 'head -n1 /tmp/treecache-job-*/owner')`
+	const mountProcess, agent = `ruin $(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -f '^treecache front-process')`, `end $(on n3 sh -c 'head -n1 /tmp/treecache-job-*/owner')`
 	const started, line = `eval "$(treecache start -q)"; pause; treecache stop`, `treecache run -q -- srun -N1 -w n2 pause`
 	for name, c := range map[string]struct{ fault, job, status, says string }{
-		"the mount, after start":  {front, started, "1\n", "n3 had lost its mount"},
+		"the mount, after start":  {mountProcess, started, "1\n", "n3 had lost its mount"},
 		"the agent, after start":  {agent, started, "1\n", "n3 was up without its cache"},
-		"the mount, by a script":  {front, `treecache run -q -- pause`, "1\n", "n3 had lost its mount"},
-		"the mount, by srun only": {front, line, "0\n", ""},
+		"the mount, by a script":  {mountProcess, `treecache run -q -- pause`, "1\n", "n3 had lost its mount"},
+		"the mount, by srun only": {mountProcess, line, "0\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			centre := inCentre(t, pausing+`batch --nodes=4 --wrap '`+c.job+`; echo $?' &

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/fs/escort"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/prefetch/cores"
 )
 
 func TestCoresAreKeptAwakeOnAPlannedHostButNeverByLocal(t *testing.T) {
@@ -29,7 +29,7 @@ for i in itertools.count():
     if i == 2000: print('searching', flush=True)
     if select.select([0], [], [], 0)[0]: break`, filesNamed(t, "a")}
 	spins := func(c *cluster) bool {
-		return len(processesMentioning(fmt.Sprint(escort.Command, " -- ", c.prefix(0)))) > 0
+		return len(processesMentioning(fmt.Sprint(cores.Command, " -- ", c.prefix(0)))) > 0
 	}
 	plan, file, _ := planOnLoopback(t, 1)
 	treecache(t, plan...).ok(t)

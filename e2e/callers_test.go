@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
 func TestALazyUnmountKillsRanksWithSoftwareAndFailsTheJob(t *testing.T) {
@@ -19,7 +19,7 @@ func TestALazyUnmountKillsRanksWithSoftwareAndFailsTheJob(t *testing.T) {
 	node := startLoneNode(t, "--software", top)
 	rank := node.startRank(t, "sh", "-c", "exec 3<$TREECACHE_PREFIX$0/deep/data; echo ready; exec sleep 20", top)
 	rank.awaitOutput(t, "ready", 1)
-	require.NoError(t, mount.Detach(node.prefix(0)))
+	require.NoError(t, fuse.Detach(node.prefix(0)))
 	assert.Equal(t, -1, rank.wait(t).code)
 	assertFailed(t, node.end(t), node.prefix(0))
 }
@@ -62,12 +62,12 @@ def look():
 for _ in range(4): threading.Thread(target=look, daemon=True).start()
 print("ready", flush=True); sys.stdin.read()`, node.prefix(0)+top+"/deep/data")
 	rank.awaitOutput(t, "ready", 1)
-	front := node.child(t, 0, "front")
+	mountProcess := node.child(t, 0, "front")
 	for range 20 {
 		time.Sleep(20 * time.Millisecond)
-		require.NoError(t, syscall.Kill(front, syscall.SIGSTOP))
+		require.NoError(t, syscall.Kill(mountProcess, syscall.SIGSTOP))
 		time.Sleep(550 * time.Millisecond)
-		require.NoError(t, syscall.Kill(front, syscall.SIGCONT))
+		require.NoError(t, syscall.Kill(mountProcess, syscall.SIGCONT))
 	}
 	rank.wait(t).ok(t)
 	node.end(t).ok(t)

@@ -71,7 +71,7 @@ print(total, flush=True)`, files, tree))
 				job.process = remembering(t, memory, append(args, "--", "sh", "-c", read+"; cat")...)
 				job.awaitOutput(t, "\n", nodes)
 				for _, n := range job.status(t).Nodes {
-					spent.fuseRequests += float64(n.Front.Requests) / nodes / files
+					spent.fuseRequests += float64(n.Mount.Requests) / nodes / files
 					spent.peerMessages += float64(n.Cache.Messages) / nodes / files
 				}
 				assert.Equal(t, strings.Repeat(fmt.Sprintln(2*files*size), nodes), job.wait(t).ok(t))

@@ -49,7 +49,7 @@ func TestADeadlineThatNoJobCouldKeepIsRefused(t *testing.T) {
 	assert.Contains(t, treecache(t, "local", "--nodes", "1", "--deadline", "1s", "--", "true").stderr, "--deadline must be from 5s")
 }
 
-func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
+func TestACallThatHasWaitedLongEndsInTimeThoughTheMountProcessHangs(t *testing.T) {
 	ownCores(t, 8)
 	for name, held := range map[string][]string{"alone": {"front"}, "with the supervisor": {"supervisor", "front"}, "with the lifeline": {"lifeline", "front"}} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +63,7 @@ func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
 			reader := c.startRank(t, "env", "LC_ALL=C", "cat", c.prefix(0)+top+"/a")
 			require.Eventually(t, func() bool { return c.watchers() != nil }, patience, 100*time.Millisecond)
 			loss{held: held, at: began.Add(20 * time.Second)}.strike(t, c)
-			want := "Input/output error" // from the next front
+			want := "Input/output error" // from the next mount process
 			if held[0] == "supervisor" {
 				want = "not connected|connection abort"
 			}

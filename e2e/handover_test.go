@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // These tests check that /treecache changes hands on all hosts or on none, and which cache a step joins.
@@ -121,7 +121,7 @@ readlink work/a/link &
 sleep 1; echo held
 door %d
 wait; treecache stop; cat work/?/f
-JOB`, door.Path, door.KindHold, door.KindResume), "treecache", quirk)
+JOB`, rpc.Path, rpc.KindHold, rpc.KindResume), "treecache", quirk)
 			assert.Equal(t, "held\nold\nold\nold\nold\nnew\nnew\n", c.stdout)
 		})
 	}
@@ -282,6 +282,6 @@ print(*answers)
 LAUNCHER
 echo covers: $(grep -c /shared/storage/env /proc/mounts)
 treecache stop || true # which finds the agent gone
-JOB`, door.Path, door.KindHold, door.UserDir), "treecache")
+JOB`, rpc.Path, rpc.KindHold, rpc.UserDir), "treecache")
 	assert.Equal(t, "polled n1\npolled n1\ncovers: 0\n", c.stdout)
 }

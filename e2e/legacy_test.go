@@ -22,17 +22,17 @@ func (c *cluster) awaitStatus(t *testing.T, wanted func(status.Node) bool) statu
 	}
 }
 
-func TestTheReportOutlivesItsFront(t *testing.T) {
+func TestTheReportOutlivesItsMountProcess(t *testing.T) {
 	t.Parallel()
 	top := mountStandin(t, serveStandin(t, standin.Config{Dir: writeTree(t, map[string]int{"deep/data": 2 << 20})}), "job")
 	c := startCluster(t, 1)
 	rank := c.startRank(t, "sh", "-c", `exec 3<$0; read _; true`, top+"/deep/data")
-	before := c.awaitStatus(t, func(n status.Node) bool { return len(n.Front.Bypassed) > 0 })
+	before := c.awaitStatus(t, func(n status.Node) bool { return len(n.Mount.Bypassed) > 0 })
 	rank.wait(t).ok(t)
 	for kills := range int64(2) {
-		c.replaceFront(t)
-		after := c.awaitStatus(t, func(n status.Node) bool { return n.Front.Takeovers > kills && n.Front.Requests > 0 })
-		assert.Equal(t, before.Front.Bypassed, after.Front.Bypassed)
+		c.replaceMountProcess(t)
+		after := c.awaitStatus(t, func(n status.Node) bool { return n.Mount.Takeovers > kills && n.Mount.Requests > 0 })
+		assert.Equal(t, before.Mount.Bypassed, after.Mount.Bypassed)
 	}
 	r := c.wait(t)
 	r.ok(t)

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
-// The supervisor is paused, so that the rank surely searches while it has no front.
-func TestARankRunsNoOtherProgramWhenItsFrontDies(t *testing.T) {
+// The supervisor is paused, so that the rank surely searches while it has no mount process.
+func TestARankRunsNoOtherProgramWhenItsMountProcessDies(t *testing.T) {
 	ownCores(t, 4)
 	dir := t.TempDir()
 	shell(t, dir, `for v in wanted other; do mkdir -p $v/bin; printf '#!/bin/sh\necho %s\n' $v >$v/bin/tool; chmod +x $v/bin/tool; done`)
@@ -21,10 +21,10 @@ func TestARankRunsNoOtherProgramWhenItsFrontDies(t *testing.T) {
 		c := &cluster{state: t.TempDir()}
 		c.process = startLocal(t, c.state, 1, fmt.Sprintf("echo ready; read _; PATH=$TREECACHE_PREFIX%s/wanted/bin:%[1]s/other/bin; tool", dir), flag, dir+"/wanted")
 		c.awaitOutput(t, "ready", 1)
-		front := c.child(t, 0, "front")
+		mountProcess := c.child(t, 0, "front")
 		require.NoError(t, c.cmd.Process.Signal(syscall.SIGSTOP))
 		time.Sleep(100 * time.Millisecond)
-		assert.NoError(t, syscall.Kill(front, syscall.SIGKILL))
+		assert.NoError(t, syscall.Kill(mountProcess, syscall.SIGKILL))
 		time.Sleep(100 * time.Millisecond)
 		_, err := fmt.Fprintln(c.stdin)
 		assert.NoError(t, err)
@@ -43,7 +43,7 @@ func startLoneNode(t *testing.T, flags ...string) *cluster {
 	plan, job, _ := planOnLoopback(t, 1)
 	treecache(t, append(plan, flags...)...).ok(t)
 	c := &cluster{state: t.TempDir()}
-	t.Cleanup(func() { assert.NoError(t, mount.Detach(c.prefix(0))) }) // a killed supervisor leaves it
+	t.Cleanup(func() { assert.NoError(t, fuse.Detach(c.prefix(0))) }) // a killed supervisor leaves it
 	// To hang a child of this process would confuse the wait for it.
 	c.process = startProgram(t, "timeout", "--foreground", "1h", treecachePath, "node", "--host", "127.0.0.1", "--job", job, "--dir", c.state, "--cache-size", "64MiB")
 	c.awaitOutput(t, "ready", 1)
@@ -54,7 +54,7 @@ func startLoneNode(t *testing.T, flags ...string) *cluster {
 type loss struct {
 	// held hang for good, and then killed are killed, in order. With neither, the node is told to end.
 	held, killed []string
-	// ruined says that no front can follow the one that is killed.
+	// ruined says that no mount process can follow the one that is killed.
 	ruined bool
 	// leads says that the rank leads a process group, as under srun and mpirun.
 	leads bool
@@ -161,7 +161,7 @@ for i in itertools.count():
 	}
 }
 
-func TestARankWithNoEnvironmentIsKilledWhenItsFrontAndSupervisorHang(t *testing.T) {
+func TestARankWithNoEnvironmentIsKilledWhenItsMountProcessAndSupervisorHang(t *testing.T) {
 	ownCores(t, 4)
 	dir := filesNamed(t, "a")
 	c := startLoneNode(t)
@@ -172,7 +172,7 @@ func TestARankWithNoEnvironmentIsKilledWhenItsFrontAndSupervisorHang(t *testing.
 	assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t))
 }
 
-func TestAReaderOfInputGetsAnErrorWhenItsFrontAndSupervisorHang(t *testing.T) {
+func TestAReaderOfInputGetsAnErrorWhenItsMountProcessAndSupervisorHang(t *testing.T) {
 	ownCores(t, 4)
 	dir := filesNamed(t, "a")
 	c := startLoneNode(t)

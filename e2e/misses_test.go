@@ -27,7 +27,7 @@ func TestAnEarlierLaunchsMissesAreMadeAheadButNeverServedStale(t *testing.T) {
 		_, err := c.stdin.Write([]byte("x"))
 		require.NoError(t, err)
 		c.awaitOutput(t, "]\n", 1)
-		ranksMisses = c.status(t).Nodes[0].Front.Misses
+		ranksMisses = c.status(t).Nodes[0].Mount.Misses
 		return c.wait(t).ok(t), ranksMisses
 	}
 

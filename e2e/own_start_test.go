@@ -8,7 +8,7 @@ import (
 
 // These tests check that the start of a job's own cache fails no right job.
 
-// The plan waits for twice the skew, which is all of a holder's patience.
+// The plan waits for twice the skew, which is all of a site helper's patience.
 func TestAStartThatIsGettingOnIsNeitherOutbidNorCancelled(t *testing.T) {
 	c := inCentre(t, `batch -N3 --export=ALL,TREECACHE_CLOCK_SKEW=10s --wrap 'srun cat /treecache/shared/storage/env/data'`, "treecache")
 	assert.Equal(t, "cached\ncached\ncached\n", c.stdout)

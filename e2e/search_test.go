@@ -212,17 +212,17 @@ signal.setitimer(signal.ITIMER_REAL, 0)`
 	for _, rank := range waiting {
 		rank.awaitOutput(t, "asking", 1)
 	}
-	front := c.child(t, 0, "front")
-	before := writeCalls(t, front)
+	mountProcess := c.child(t, 0, "front")
+	before := writeCalls(t, mountProcess)
 	time.Sleep(4 * time.Second)
-	assert.Less(t, writeCalls(t, front)-before, 1000, "the front spins")
+	assert.Less(t, writeCalls(t, mountProcess)-before, 1000, "the front spins")
 	server.SetMode(standin.Up)
 	for _, rank := range waiting {
 		rank.wait(t).ok(t)
 	}
 }
 
-// writeCalls returns how many writes a process has made. A front makes one for each request.
+// writeCalls returns how many writes a process has made. A mount process makes one for each request.
 func writeCalls(t *testing.T, pid int) (writes int) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
 	require.NoError(t, err)

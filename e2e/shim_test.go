@@ -173,7 +173,7 @@ $run /shared/spawn >&2 || echo failed`)
 	assert.Contains(t, c.stderr, "no node is running")
 }
 
-func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsFrontHasDied(t *testing.T) {
+func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsMountProcessHasDied(t *testing.T) {
 	c := inCentre(t, pausing+`batch -N2 --wrap 'DATA={treecache}/data treecache run -q -- srun -N1 -w n2 sh -c "pause; env echo saved"' &
 paused; ruin $(pgrep --ns $(cat /run/cluster/n2.pid) --nslist net -f '^treecache front-process')
 resume; wait $!`)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestFaultyInstallationFailsOnlyAUseOfThePrefix(t *testing.T) {
-	c := inCentre(t, holderSetUp+`
+	c := inCentre(t, helperSetUp+`
 try() {
 	as-user srun --nodes=2 true
 	as-user srun --exclusive --nodes=2 true
@@ -29,7 +29,7 @@ gives no cache: /etc/slurm/slurm.conf lacks PrologFlags=Contain
 }
 
 func TestNoCoverHidesWhatSlurmNeeds(t *testing.T) {
-	c := inCentre(t, holderSetUp+`
+	c := inCentre(t, helperSetUp+`
 mkdir fs/{commands,other}
 cp -L /usr/bin/squeue fs/commands
 on n1 sh -c 'mount -t tmpfs -o mode=755 none /usr/local/bin; ln -s /shared/fs/commands/squeue /usr/local/bin'
@@ -45,7 +45,7 @@ sed -i s,^Epilog=.*,Epilog=/shared/fs/hooks/epilog, /etc/slurm/slurm.conf`)
 }
 
 func TestJobThatCoversTheRecordsLeavesItsOwn(t *testing.T) {
-	c := inCentre(t, holderSetUp+`
+	c := inCentre(t, helperSetUp+`
 mkdir -m 3777 backing/records fs; bindfs backing fs
 for node in n1 n2 n3 n4; do
 	as-user sbatch --quiet --nodelist=$node --output=$node.out --wrap 'treecache start --quiet --in-place /shared/fs >/dev/null'
@@ -117,7 +117,7 @@ treecache: a task cannot start in "/treecache/shared"
 }
 
 func TestNoWritePassesTheViewByALinkOrBesideAnOpenFile(t *testing.T) {
-	c := inCentre(t, holderSetUp+`
+	c := inCentre(t, helperSetUp+`
 try() { echo "$1: $(as-user touch /treecache/$1/new 2>&1 | sed 's/.*: //')"; }
 for link in scratch relative chain; do await test -L /treecache/$link; done # the service began before they were made
 try scratch; try relative; try chain

@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestKilledCallerOfADeadFrontEndsWithItsJob(t *testing.T) {
+func TestKilledCallerOfADeadMountProcessEndsWithItsJob(t *testing.T) {
 	// The standby's `sleep` is replaced, so that one of the cache's own processes reads a file, as a warmer does.
-	c := inCentre(t, holderSetUp+`
+	c := inCentre(t, helperSetUp+`
 begin n1 'ls /treecache/shared/bin' true
 mount --mkdir -t fusectl none /run/fusectl
 exec 9>/run/fusectl/$(on n1 awk '$5 == "/treecache" && / fuse/ { top = substr($3, 3) } END { print top }' /proc/self/mountinfo)/abort

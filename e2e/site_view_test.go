@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheViewStaysUnderAProcessThatIsInsideIt(t *testing.T) {
-	c := inCentre(t, holderSetUp+`
+	c := inCentre(t, helperSetUp+`
 on n1 as-user bash -c 'cd /treecache/shared; for step in begun covered restarted; do
 	until [ -e /shared/$step ]; do sleep 0.05; done; echo $step $(/bin/pwd) $(cat storage/env/data); touch /shared/$step.done; done' &
 step() { touch $1; await test -e $1.done; }

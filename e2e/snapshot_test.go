@@ -288,7 +288,7 @@ func TestALaunchFetchesAtOnceWhatTheLastUsedOfASnapshot(t *testing.T) {
 	first.wait(t).ok(t)
 	second := startCluster(t, 1, "--snapshot", p.file)
 	require.Eventually(t, func() bool { return fetched(second) >= 24<<20 }, patience, 10*time.Millisecond)
-	assert.Zero(t, second.status(t).Nodes[0].Front.ReadBytes)
+	assert.Zero(t, second.status(t).Nodes[0].Mount.ReadBytes)
 }
 
 func TestOwnersThatAUserNamespaceHidesAreNotSaved(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // On a machine that is overloaded, the supervisor can take that long to start a process.
-func TestANodeThatIsStartingOutlastsALongTimeWithNoFront(t *testing.T) {
+func TestANodeThatIsStartingOutlastsALongTimeWithNoMountProcess(t *testing.T) {
 	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
@@ -22,9 +22,9 @@ func TestANodeThatIsStartingOutlastsALongTimeWithNoFront(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return len(processesMentioning("-process "+c.state+"/")) == 3
 	}, patience, 100*time.Millisecond)
-	front := c.child(t, 0, "front")
+	mountProcess := c.child(t, 0, "front")
 	thaw := freezeByV1(t, c.cmd.Process.Pid)
-	kill(t, front)
+	kill(t, mountProcess)
 	time.Sleep(28 * time.Second)
 	thaw()
 

@@ -14,7 +14,7 @@ import (
 
 // A read that spans two chunks keeps the first one's last page locked until the second has come. So if
 // stores could reach pages that are being read, one would be waiting here for as long as storage stalls.
-func TestAFrontEndsThoughItIsKilledWhileReadsSpanChunksThatItStores(t *testing.T) {
+func TestAMountProcessEndsThoughItIsKilledWhileReadsSpanChunksThatItStores(t *testing.T) {
 	ownCores(t, 4)
 	const chunks, opsPerSecond = 64, 100
 	server, top := slowStorage(t, opsPerSecond, chunks*item.ChunkSize, "input")
@@ -25,7 +25,7 @@ func TestAFrontEndsThoughItIsKilledWhileReadsSpanChunksThatItStores(t *testing.T
 	order := t.TempDir() + "/order"
 	require.NoError(t, os.WriteFile(order, item.FormatOrder(keys), 0o644))
 	c := startCluster(t, 1, "--order", order, "--storage-calls", "1") // so that chunks come one by one
-	front := c.child(t, 0, "front")
+	mountProcess := c.child(t, 0, "front")
 
 	file, err := unix.Open(c.prefix(0)+top+"/input", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	require.NoError(t, err)
@@ -41,6 +41,6 @@ func TestAFrontEndsThoughItIsKilledWhileReadsSpanChunksThatItStores(t *testing.T
 	defer server.SetMode(standin.Up)
 	time.Sleep(time.Second)
 
-	kill(t, front)
-	require.Eventually(t, func() bool { return hasEnded(front) }, 30*time.Second, 5*time.Millisecond, "the front is unkillable")
+	kill(t, mountProcess)
+	require.Eventually(t, func() bool { return hasEnded(mountProcess) }, 30*time.Second, 5*time.Millisecond, "the front is unkillable")
 }

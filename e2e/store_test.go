@@ -61,8 +61,8 @@ func TestReadersThatRaceWithStoresSeeTrueSizesAndZerosPastTheEnd(t *testing.T) {
 		})
 	}
 	all.Wait()
-	front := c.status(t).Nodes[0].Front
-	assert.Less(t, front.Reads, int64(files), "some were stored")
+	mountProcess := c.status(t).Nodes[0].Mount
+	assert.Less(t, mountProcess.Reads, int64(files), "some were stored")
 }
 
 // mapPages returns a file's size, and what a mapping shows of its whole pages.
@@ -84,7 +84,7 @@ func mapPages(t *testing.T, path string) (size int, pages []byte) {
 	return int(end), bytes.Clone(mapped)
 }
 
-// A store that waited for a rank's read could never end once the front was killed, and nor could that rank.
+// A store that waited for a rank's read could never end once the mount process was killed, and nor could that rank.
 func TestNoProcessOutlivesSIGKILLWhilePagesAreStored(t *testing.T) {
 	t.Parallel()
 	paths, order := orderedTree(t, 24, 8<<20)

@@ -27,24 +27,24 @@ type blow struct {
 	strike   func(t *testing.T, v victim, pause func())
 }
 
-// A victim is a job, its first node's front, and its storage.
+// A victim is a job, its first node's mount process, and its storage.
 type victim struct {
 	*cluster
-	front   int
-	storage *standin.Server
+	mountProcess int
+	storage      *standin.Server
 }
 
 var blows = map[string]blow{
 	"the front dies": {true, func(t *testing.T, v victim, _ func()) {
-		require.NoError(t, syscall.Kill(v.front, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(v.mountProcess, syscall.SIGKILL))
 	}},
 	"the front dies while the supervisor is stopped": {true, func(t *testing.T, v victim, pause func()) {
 		require.NoError(t, v.cmd.Process.Signal(syscall.SIGSTOP))
-		assert.NoError(t, syscall.Kill(v.front, syscall.SIGKILL))
+		assert.NoError(t, syscall.Kill(v.mountProcess, syscall.SIGKILL))
 		pause()
 		_ = v.cmd.Process.Signal(syscall.SIGCONT) // it may have been resumed, and ended
 	}},
-	"the mount is lost": {false, func(t *testing.T, v victim, _ func()) { ruin(t, v.front) }},
+	"the mount is lost": {false, func(t *testing.T, v victim, _ func()) { ruin(t, v.mountProcess) }},
 	"roots die": {true, func(t *testing.T, v victim, pause func()) {
 		for range 2 {
 			for _, n := range v.status(t).Nodes {
@@ -80,7 +80,7 @@ func TestRanksThatAreStruckInMidSearchRunNoOtherCode(t *testing.T) {
 				t.Parallel()
 				storage := serveStandin(t, standin.Config{Dir: disk, Ops: 100})
 				shared := mountStandin(t, storage, "root")
-				// To find the front can take a busy machine longer than all the searches, so they wait for that.
+				// To find the mount process can take a busy machine longer than all the searches, so they wait for that.
 				begin := t.TempDir() + "/begin"
 				script := fmt.Sprintf("export SECOND=%s; echo ready; until [ -e %s ]; do sleep 0.1; done\n", second, begin)
 				for _, line := range searches {

@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/testbed/standin"
 )
 
-// child returns the ID of a node's "cache" or "front" process.
+// child returns the ID of a node's "cache" or "mount process" process.
 func (c *cluster) child(t *testing.T, node int, role string) int {
 	t.Helper()
 	pids := processesMentioning(fmt.Sprintf("%s-process %s/%d ", role, c.state, node))
@@ -58,17 +58,19 @@ spoil() {
 	done
 	[ "$marked" ] || { echo "%s $1" >&2; return 1; }
 }
-`, mount.IncompleteAt, notSpoiled)
+`, fuse.IncompleteAt, notSpoiled)
 
 const notSpoiled = "no state could be spoiled in process"
 
-// spoil marks a front's state as incomplete, as it is when memory has run out, so that no other can take over.
-func spoil(t *testing.T, front int) { shell(t, "/", fmt.Sprint(spoiling, "spoil ", front)) }
+// spoil marks a mount process's state as incomplete, as it is when memory has run out, so that no other can take over.
+func spoil(t *testing.T, mountProcess int) {
+	shell(t, "/", fmt.Sprint(spoiling, "spoil ", mountProcess))
+}
 
-// ruin kills a front so that no other can take over.
-func ruin(t *testing.T, front int) {
-	spoil(t, front)
-	kill(t, front)
+// ruin kills a mount process so that no other can take over.
+func ruin(t *testing.T, mountProcess int) {
+	spoil(t, mountProcess)
+	kill(t, mountProcess)
 }
 
 // hang holds all of a process's threads in a way that SIGCONT does not undo.
@@ -126,7 +128,7 @@ func TestRanksOutliveFaultsInTheirNode(t *testing.T) {
 	}
 }
 
-func TestLostFrontGivesErrorsAndHarmsNoOtherNode(t *testing.T) {
+func TestLostMountProcessGivesErrorsAndHarmsNoOtherNode(t *testing.T) {
 	t.Parallel()
 	for name, strike := range map[string]func(*testing.T, int){
 		"killed": ruin,

@@ -16,10 +16,10 @@ import (
 	"kestrel.example/treecache/testbed/standin"
 )
 
-var frontKills = flag.Int("front-kills", 20, "how many fronts are killed under real imports")
+var mountProcessKills = flag.Int("front-kills", 20, "how many fronts are killed under real imports")
 
-// replaceFront kills the first node's front, and returns once that has ended.
-func (c *cluster) replaceFront(t *testing.T) {
+// replaceMountProcess kills the first node's mount process, and returns once that has ended.
+func (c *cluster) replaceMountProcess(t *testing.T) {
 	var pids []int
 	require.Eventually(t, func() bool {
 		pids = processesMentioning("front-process " + c.state + "/0 ")
@@ -29,7 +29,7 @@ func (c *cluster) replaceFront(t *testing.T) {
 	require.Eventually(t, func() bool { return hasEnded(pids[0]) }, patience, time.Millisecond)
 }
 
-func TestWhatARankHoldsOutlivesItsFront(t *testing.T) {
+func TestWhatARankHoldsOutlivesItsMountProcess(t *testing.T) {
 	t.Parallel()
 	const rank = `import fcntl, mmap, os, struct, sys
 os.chdir(sys.argv[1] + "/deep")
@@ -55,7 +55,7 @@ if lock(open("../hard"), fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_RDLCK: pri
 			p := c.startRank(t, systemPython, "-c", rank, way[0]+top)
 			p.awaitOutput(t, "ready", 1)
 			for range 3 {
-				c.replaceFront(t)
+				c.replaceMountProcess(t)
 			}
 			assert.Equal(t, "ready\nlocked\n", p.wait(t).ok(t))
 			c.wait(t).ok(t)
@@ -64,7 +64,7 @@ if lock(open("../hard"), fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_RDLCK: pri
 	}
 }
 
-func TestACallThatWaitsForStorageOutlivesManyFronts(t *testing.T) {
+func TestACallThatWaitsForStorageOutlivesManyMountProcesses(t *testing.T) {
 	t.Parallel()
 	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
 	top := mountStandin(t, server, "job")
@@ -74,7 +74,7 @@ func TestACallThatWaitsForStorageOutlivesManyFronts(t *testing.T) {
 	reader := c.startRank(t, "sh", "-c", `echo ready; cat "$0"`, c.prefix(0)+top+"/a")
 	reader.awaitOutput(t, "ready", 1)
 	for range 8 {
-		c.replaceFront(t)
+		c.replaceMountProcess(t)
 		c.startRank(t, "true").wait(t).ok(t)
 	}
 	server.SetMode(standin.Up)
@@ -82,19 +82,19 @@ func TestACallThatWaitsForStorageOutlivesManyFronts(t *testing.T) {
 	c.wait(t).ok(t)
 }
 
-func TestANewFrontKillsAnEarlierRankThatCannotGetItsCode(t *testing.T) {
+func TestANewMountProcessKillsAnEarlierRankThatCannotGetItsCode(t *testing.T) {
 	t.Parallel()
 	top := writeTree(t, map[string]int{"deep/data": 1})
 	c := startLoneNode(t)
 	rank := c.startRank(t, "sh", "-c", `exec env -i sh -c '[ -d $0 ] && echo ready; read _; [ -f $0/deep/pick.py ] || echo went on' $0`, c.prefix(0)+top)
 	rank.awaitOutput(t, "ready", 1)
-	c.replaceFront(t)
+	c.replaceMountProcess(t)
 	shell(t, top, "touch deep/pick.py")
 	assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t))
 	assertFailed(t, c.end(t), top+"/deep/pick.py")
 }
 
-func TestAStepsOwnMountOutlivesItsFront(t *testing.T) {
+func TestAStepsOwnMountOutlivesItsMountProcess(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	dir := filesNamed(t, "a")
@@ -102,20 +102,20 @@ func TestAStepsOwnMountOutlivesItsFront(t *testing.T) {
 	var readers []*process
 	for range 3 {
 		readers = append(readers, c.startReader(t, `umount -cl `+c.prefix(0)+`; exec "$@"`))
-		c.replaceFront(t)
+		c.replaceMountProcess(t)
 	}
 	for _, reader := range readers {
 		_, err := fmt.Fprintln(reader.stdin, c.prefix(0)+dir+"/a")
 		require.NoError(t, err)
 		assert.Equal(t, "ready\na", reader.wait(t).ok(t))
-		c.replaceFront(t)
+		c.replaceMountProcess(t)
 	}
 	assert.Equal(t, "a", cat(t, c.prefix(0)+dir+"/a").ok(t))
 	c.end(t).ok(t)
 }
 
-func TestHoldersJobOutlivesAFrontThatDiesOrHangs(t *testing.T) {
-	c := inCentre(t, holderSetUp+`
+func TestHoldersJobOutlivesAMountProcessThatDiesOrHangs(t *testing.T) {
+	c := inCentre(t, helperSetUp+`
 thrice() { for _ in 1 2 3; do await runs $1 front-process; signal KILL $1 front-process || true; sleep 0.2; done; resume $1; }
 n1() { begin $1 'exec 3</treecache/shared/storage/env' 'cat /dev/fd/3/data'; thrice $1; }
 n2() { begin $1 'exec 3<$data' 'cat <&3'; thrice $1; }
@@ -125,18 +125,18 @@ each; await clean; grep -hv '^treecache: ' n?.out`, "treecache")
 	assert.Equal(t, strings.Repeat("COMPLETED\n", 4)+"4 idle\n"+strings.Repeat("cached\n", 4), c.stdout)
 }
 
-// The first launch is live and the later ones replay its trace, so fronts are also killed while they fill pages.
-func TestRealImportsOutliveFrontAfterFront(t *testing.T) {
+// The first launch is live and the later ones replay its trace, so mount processes are also killed while they fill pages.
+func TestRealImportsOutliveMountProcessAfterMountProcess(t *testing.T) {
 	t.Parallel()
 	env, memory := condaEnv(t), t.TempDir()
 	const ranks = 4
 	random := rand.New(rand.NewPCG(1, 2))
-	for killed := 0; killed < *frontKills; {
+	for killed := 0; killed < *mountProcessKills; {
 		state := t.TempDir()
 		job := startProgram(t, "env", "TREECACHE_MEMORY="+memory, "OMP_NUM_THREADS=1", treecachePath, "local", "--nodes", "2", "--ranks", fmt.Sprint(ranks/2), "--dir", state, "--",
 			env+"/bin/python", "-c", `print("up", flush=True); import h5py, networkx, numpy, sympy; print(numpy.arange(10).sum() + sympy.prime(10))`)
 		job.awaitOutput(t, "up\n", ranks)
-		for !hasEnded(job.cmd.Process.Pid) && killed < *frontKills {
+		for !hasEnded(job.cmd.Process.Pid) && killed < *mountProcessKills {
 			for _, pid := range descendantsOf(job.cmd.Process.Pid) {
 				if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "treecache\n" {
 					continue

@@ -26,10 +26,10 @@ func TestEachNewSnapshotFollowsALiveLaunchsTraceButGivesItsOwnAnswers(t *testing
 		c.process = startProgram(t, "env", slices.Concat([]string{"-C", top + project, "LIB=" + lib, "TREECACHE_MEMORY=" + memories, treecachePath,
 			"local", "--nodes", "1", "--cache-size", "64MiB", "--dir", c.state, "--software", "."}, alsoInPlace(flags...), []string{"--", "sh", "-c", script})...)
 		c.awaitOutput(t, "ready\n", 1)
-		for limit := time.Now().Add(patience); traced && c.status(t).Nodes[0].Front.Requests < misses; time.Sleep(20 * time.Millisecond) {
+		for limit := time.Now().Add(patience); traced && c.status(t).Nodes[0].Mount.Requests < misses; time.Sleep(20 * time.Millisecond) {
 			require.True(t, time.Now().Before(limit), "the trace is not followed")
 		}
-		require.Equal(t, traced, c.status(t).Nodes[0].Front.Requests >= misses)
+		require.Equal(t, traced, c.status(t).Nodes[0].Mount.Requests >= misses)
 		return c.wait(t).ok(t)
 	}
 	saveWith := func(removed, added, content string) {

@@ -190,7 +190,7 @@ func TestRanksBeyondTheLimitOnOpenFilesAreRefusedAloud(t *testing.T) {
 	c.end(t).ok(t)
 }
 
-func TestARankIsKilledThoughItsFrontHasNoDescriptorLeft(t *testing.T) {
+func TestARankIsKilledThoughItsMountProcessHasNoDescriptorLeft(t *testing.T) {
 	t.Parallel()
 	top := writeTree(t, map[string]int{"own/deep/data": 1})
 	c := startCluster(t, 1)

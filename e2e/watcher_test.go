@@ -15,7 +15,7 @@ import (
 
 var wholeNode = []string{"supervisor", "lifeline", "front"}
 
-// wholeNodeKilled ends with the supervisor, which takes its ranks with it. A front that outlived it for a moment could still answer their workers.
+// wholeNodeKilled ends with the supervisor, which takes its ranks with it. A mount process that outlived it for a moment could still answer their workers.
 var wholeNodeKilled = loss{watched: true, held: []string{"supervisor"}, killed: []string{"lifeline", "front", "supervisor"}}
 
 func (c *cluster) watchers() []int { return processesMentioning("watcher-process " + c.state + "/") }

@@ -13,13 +13,14 @@ import (
 )
 
 // layers lists the folders of internal from the top down, as docs/architecture.md does.
-var layers = strings.Fields("attach launch supervisor front fs peer origin ledger plan image storage topology view status door job item window owned fstype mounttable procfs symlinks textfile")
+var layers = strings.Fields(`site/checkup site/helper launch site/handover site/listener supervisor mount cache root ledger prefetch
+	image storage topology view status site/rpc job item window sys`)
 
 func TestNoImportRunsUpwards(t *testing.T) {
 	layerOf := func(dir string) int {
-		folder, _, _ := strings.Cut(dir, "/")
-		require.Contains(t, layers, folder)
-		return slices.Index(layers, folder)
+		layer := slices.IndexFunc(layers, func(folder string) bool { return strings.HasPrefix(dir+"/", folder+"/") })
+		require.NotEqual(t, -1, layer, "%s is in no layer", dir)
+		return layer
 	}
 	require.NoError(t, filepath.WalkDir(".", func(dir string, e fs.DirEntry, err error) error {
 		if err != nil || !e.IsDir() || dir == "." {

@@ -18,7 +18,7 @@ var asksForType = regexp.MustCompile(`_MAGIC\b|FSTypeFilter|"fuse\.\w|\.(FSType|
 func TestOnlyTheTableKnowsTypesOfFileSystems(t *testing.T) {
 	for _, top := range []string{".", "../cmd"} {
 		require.NoError(t, filepath.WalkDir(top, func(file string, _ fs.DirEntry, err error) error {
-			if err != nil || filepath.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || filepath.Dir(file) == "fstype" {
+			if err != nil || filepath.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || filepath.Dir(file) == "sys/fstype" {
 				return err
 			}
 			text, err := os.ReadFile(file)

@@ -6,6 +6,10 @@ as it was when they were written, and [the manual](../README.md#manual) describe
 [The list of bugs](bugs/README.md) has a file for each that was worked on, and [the promises](promises.md) are those that testers checked 4be865c against.
 [Admitted limits](admitted-limits.md) says what became of each place where they fell short of the brief.
 
+## Words
+
+Older entries use the names that the code had then. [The renames](one-vocabulary.md) has the list, and says where each folder went.
+
 ## What exists today
 
 Each gain was measured as its entry says, most of them in single runs. The tables after this one list all entries, and their last column names what is gone.
@@ -34,10 +38,10 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | ranks enrol, and hosts say when they are occupied | a lost mount or host fails a job only under ranks; costs a rank 1.5 ms of CPU | `TestAMountThatDiesFailsTheJobOnlyUnderRanks`, `TestOneHostOfManyFailsAJobOnlyIfItsRanksWereHarmed` | [errors-fail-the-job](errors-fail-the-job.md) |
 | a cut-off agent keeps its news | a lost ssh connection fails no job and hides no error | `TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost`, `TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost` | [errors-fail-the-job](errors-fail-the-job.md) |
 | killing a rank that cannot get code | the next match on a search path never runs | `TestCodeThatChangedIsNotPassedOver`, `TestWhoIsKilledForAFailureInSoftware` | [errors-fail-the-job](errors-fail-the-job.md), [failed-searches](failed-searches.md) |
-| replacing a front on its connection | ranks wait 0.06 to 0.2 s, where the job failed | `TestRealImportsOutliveFrontAfterFront`, `TestWhatARankHoldsOutlivesItsFront` | [new-fronts](new-fronts.md) |
+| replacing a front on its connection | ranks wait 0.06 to 0.2 s, where the job failed | `TestRealImportsOutliveMountProcessAfterMountProcess`, `TestWhatARankHoldsOutlivesItsMountProcess` | [new-fronts](new-fronts.md) |
 | the tether | with all of a node's processes killed at once, a rank saw an error in 0 of 40 runs, against 20 of 20 | `TestNoCallFailsWhenAllOfANodesProcessesAreKilledTogether` | [dead-fronts](dead-fronts.md) |
 | the lifeline, and the supervisor's search for ranks | children outside a rank's group stop too, whichever of the two is lost | `TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost` | [dead-fronts](dead-fronts.md) |
-| the alarm for an overdue call | a read under a hung front ends at 27 s, not 36 | `TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs` | [errors-fail-the-job](errors-fail-the-job.md) |
+| the alarm for an overdue call | a read under a hung front ends at 27 s, not 36 | `TestACallThatHasWaitedLongEndsInTimeThoughTheMountProcessHangs` | [errors-fail-the-job](errors-fail-the-job.md) |
 | one deadline for all of a call's requests | calls end within 30 s; gain not measured again | `TestNoCallOfACrowdOnOverloadedStoragePassesTheDeadline`, mount/deadline_test.go | [call-deadline](call-deadline.md) |
 | replacing and resuming a node's processes | a cache process's death, stop or hang costs only time | `TestRanksOutliveFaultsInTheirNode`, `TestRanksOutliveAStopOfTheSupervisorAndBothItsChildren` | [supervisor](supervisor.md) |
 | leaving a cache process that a stalled disk keeps from ending | data in about 5 s, not EIO | `TestACacheProcessIsReplacedWhileItsDiskIsStalled` | [errors-fail-the-job](errors-fail-the-job.md) |
@@ -61,14 +65,14 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | reading imports from `.pyc` files, 3.9 to 3.15 | not measured this round | `TestOnlyImportsThatAlwaysRunAreFound` | [prefetch](prefetch.md), [start-down-a-tree](start-down-a-tree.md) |
 | **Storage and the root** | | | |
 | a proof for each 64 remembered names | a node's CPU in a second launch: 30 s to 24 | `TestOnlyWhatHasChangedIsAnItemOfItsOwn`, `TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext` | [proofs](proofs.md) |
-| checks by a few workers, earliest deadline first; a rank's stat passes its directory's others | second launch 20 ms away: 12.3 s to 9.3; `import` waits 0.6 s at gates, not 1.2 | `TestALargeDirectoryIsProvedEarlyEnoughToKeepStorageFull`, `TestAnUrgentStatPassesADirectorysOthersAndIsAsFresh` | [prover](prover.md) |
+| checks by a few workers, earliest deadline first; a rank's stat passes its directory's others | second launch 20 ms away: 12.3 s to 9.3; `import` waits 0.6 s at gates, not 1.2 | `TestALargeDirectoryIsValidatedEarlyEnoughToKeepStorageFull`, `TestAnUrgentStatPassesADirectorysOthersAndIsAsFresh` | [prover](prover.md) |
 | no stat after a listing that is as before | full second launch: 47,500 operations for 50,100 | `TestAListingThatComesOutAsBeforeNeedsNoStat`, `TestAKnownListingDoesNotVouchForOtherNames` | [known-listings](known-listings.md) |
 | S2 for the first 512 MiB of a memory | a first `import` compresses for 0.9 CPU s, not 2.6 | `TestOnlyASmallShareOfAMemoryIsCompressedLightly` | [first-import-cpu](first-import-cpu.md) |
 | as many followers of imports as storage's distance needs | a first `import` waits 1.8 s, not 3.5 | `TestAScriptsImportsAreFetchedAndWarmed`, which does not check their number | [first-import](first-import.md) |
 | the heads of stripes compress software, and the memory takes their frames | first launch: a node receives 2.8 GB for 6.5, and its cache process takes 25 CPU s for 45 | `TestTheNodeBelowTheRootCompressesWhatNoRankWaitsFor`, `TestOnlyWhatAMemoryWillTakeIsToBeCompressed` | [compressed-items](compressed-items.md) |
 | software goes to disk past the page cache | with compression, 6.4 GiB of page cache for 9.3 | `TestCompressedSoftwareGoesPastThePageCacheAndComesBack` | [compressed-items](compressed-items.md) |
 | joining small segments | a long launch keeps its memory | `TestALongLaunchKeepsAllThatItHasWritten` | [scribe](scribe.md) |
-| the scribe: the last node writes the memory | the root's cache process takes 12 CPU s a GB of stack for 29 (two sittings) | `TestLaunchesRememberTheirSoftwareButNeverServeItStale`, `TestAScribeThatWasCutOffMissesNothing` | [scribe](scribe.md) |
+| the scribe: the last node writes the memory | the root's cache process takes 12 CPU s a GB of stack for 29 (two sittings) | `TestLaunchesRememberTheirSoftwareButNeverServeItStale`, `TestAWriterThatWasCutOffMissesNothing` | [scribe](scribe.md) |
 | a memory, proved by one forced lookup a file | full stack: 133,000 operations become about 45,000; `import` 12,500 become 5,400 | `TestSecondLaunchCostsOneOperationAName` | [remembered-launches](remembered-launches.md), [memory-as-snapshot](memory-as-snapshot.md) |
 | a centre's snapshot as segments of the memory | a first launch reads no content, and is never stale; time not measured | `TestACentresSnapshotIsCheckedFileByFile`, `TestACentresSnapshotDoesNotServeWhatHadJustChanged` | [scribe](scribe.md) |
 | the root replays the trace | not measured alone | `TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor` | [keeping-storage-busy](keeping-storage-busy.md) |
@@ -76,7 +80,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | lanes for stats | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes` | [keeping-storage-busy](keeping-storage-busy.md) |
 | no early listing of packages when there is a trace | 435 operations become under 50 on an uncompiled venv of 200 packages | `TestALaterLaunchProvesOnlyWhatItsProgramUses` | [keeping-storage-busy](keeping-storage-busy.md) |
 | early listing of uncompiled packages, with no trace | no error when they are compiled mid-job | `TestCompilingAVenvDuringTheJobBreaksNoImport` | [pins-at-planning](pins-at-planning.md) |
-| the backlog: idle bytes bounded by what keepers confirm in a second | with 64 calls, full first launch: storage done at 75.5 s for 88 | `TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond`, `TestAPreloadGoesNoFasterThanKeepersTakeIt` | [keeping-storage-busy](keeping-storage-busy.md) |
+| the backlog: idle bytes bounded by what keepers confirm in a second | with 64 calls, full first launch: storage done at 75.5 s for 88 | `TestIdleChunksMayBeAsManyAsReplicasConfirmInASecond`, `TestAPreloadGoesNoFasterThanReplicasTakeIt` | [keeping-storage-busy](keeping-storage-busy.md) |
 | windows that follow delay and rate | storage 20 ms away: 0.47 to 4.4 GB/s | `TestOneJobGetsAllOfAnIdleServer`, `TestTheHoldFillsFarStorageThatHasNoLimit` | [one-window](one-window.md) |
 | yielding to a standing queue, and draining by the time of day | a bystander on busy storage: 846 to 201 ms | `TestABystanderWaitsLittleLongerThanBesidePlainReaders` | [one-window](one-window.md) |
 | merged reads | with requests of 4 MiB: 1,232 operations to 473 | `TestAdjacentChunksAreOneRequestAndNoOthersAreRead` | [one-window](one-window.md) |
@@ -104,7 +108,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a small machine's root may lead its keepers by 128 MiB | 61% to 76% of a link (simulated); within the noise on real machines | `TestAStreamIsNotPacedByTheMemoryOfASmallMachine` | [relays](relays.md) |
 | AES-GCM records of 256 KiB after the TLS handshake | 1.75 to 1.2 CPU s a GB for a hop | `TestRecordsOfAnySizeAreHiddenAndComeWhole`, `TestARecordPassesOnlyUnchangedOnceAndOneWay`; speed by `BenchmarkHop` | [records](records.md) |
 | a large item goes in parts | what is urgent waits for 256 KiB of it, not 1 MiB; not timed | `TestWhatIsUrgentPassesBetweenThePartsOfALargeItem` | [stream-costs](stream-costs.md) |
-| a busy disk is passed over for a chunk's keepers | a late node with a slow disk: 40 s for 56 | `TestAChunkOnABusyDiskIsSoughtAtItsKeepersAndThenReadThere`, `TestALastCopyThatAPeerSendsAgainKeepsItsBlock` | [busy-disk](busy-disk.md) |
+| a busy disk is passed over for a chunk's keepers | a late node with a slow disk: 40 s for 56 | `TestAChunkOnABusyDiskIsSoughtAtItsReplicasAndThenReadThere`, `TestALastCopyThatAPeerSendsAgainKeepsItsBlock` | [busy-disk](busy-disk.md) |
 | Reno, and at most 256 KiB unsent in a socket | Reno: 13.6 to 10.9 s; the limit: a tenth on small machines against a send buffer, and 3% slower on one shaped link | none (socket options) | [capped-links](capped-links.md), [relays](relays.md) |
 | a link sends what is due first | 10.7-11.3 to 10.6-10.8 s; no demand waits behind read-ahead | `TestItemsGoInTheOrderInWhichTheyAreDue`, `TestMessagesPassABacklogOfItems` | [capped-links](capped-links.md) |
 | items are sent straight from the arena | 1.3 to 0.3 MB a busy link; 8% of CPU | `TestALinkThatWaitsHasCopiedOnlyTheStartOfAnItem`, `TestAnItemThatWasTornWhileItWasSentIsSentAgain` | [crowds](crowds.md) |
@@ -112,17 +116,17 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | only nodes with over sqrt(N) below them refer | most peers at 9,600: 1,568 to 62 | `TestACrowdNeverConvergesOnOneNode` | [crowds](crowds.md) |
 | a trickle is served and not referred | not measured | none of its own | [referrals](referrals.md) |
 | proxies on the way to keepers | at most about 300 peers at 9,600 | `TestShuffledSmallFilesNeedFewPeers`, `TestACrowdThatRereadsWhatItHasEvictedGoesThroughProxies` | [referrals](referrals.md) |
-| one window type with priorities, for stripes, keepers and prefetches | keepers: 8.2 to 5.9 s for shards; prefetches: a slow link's longest call 25.7 to 23 s | `TestEachPriorityHasTheRoomThatEarlierOnesLeave`, `TestAFrontsIdleRequestsYieldToItsOthers`, `TestPrefetchesDoNotKeepARankWaitingOnASlowLink` | [referrals](referrals.md), [slow-links](slow-links.md) |
+| one window type with priorities, for stripes, keepers and prefetches | keepers: 8.2 to 5.9 s for shards; prefetches: a slow link's longest call 25.7 to 23 s | `TestEachPriorityHasTheRoomThatEarlierOnesLeave`, `TestAMountProcessesIdleRequestsYieldToItsOthers`, `TestPrefetchesDoNotKeepARankWaitingOnASlowLink` | [referrals](referrals.md), [slow-links](slow-links.md) |
 | hedges, from a budget of bytes | a parent that only answers pings is left after 2 s; overload is not multiplied | `TestAParentThatAnswersOnlyPingsIsLeft`, `TestOverloadIsNotMultipliedByHedging` | [referrals](referrals.md) |
 | a rival tries the step that holds the root up | a root on a fifth of a core: a launch takes 6 s for 14; stalled storage moves no root | scenarios starved-root, lagging-storage, reads-hang, mount-hang | [bad-root](bad-root.md) |
 | a slow link is found by padding, and its node steps back | one link of ten five times slower costs healthy nodes 1.1 to 1.3 times | `TestPaddingShowsThatALinkHasRoomAndSparesAnIgnoredPeer`; scenarios crawling-root, equal-links | [comparing-uplinks](comparing-uplinks.md), [relays](relays.md) |
 | a request that is queued again is no repeat | it is not dropped by a new process | `TestARequestThatWasQueuedAgainIsNoRepeat` | none |
 | **Copies and the ledger** | | | |
 | two counted copies, placed as a chain | root and a standby rebooted ten times at 31%: 117 refetches to 0 (simulated) | `TestWhereTwoCopiesFitLosingOneNodeAtATimeCostsNoFetch` | [counted-copies](counted-copies.md) |
-| copies ranked by fetches left; four of an item with none | three nodes rebooted at once at 40%: errors to none (simulated, with the row above) | `TestLosingSeveralNodesAtOnceAgainAndAgainCausesNoError`, `TestAnItemOnItsLastFetchIsKeptByAllItsKeepers` | [counted-copies](counted-copies.md) |
+| copies ranked by fetches left; four of an item with none | three nodes rebooted at once at 40%: errors to none (simulated, with the row above) | `TestLosingSeveralNodesAtOnceAgainAndAgainCausesNoError`, `TestAnItemOnItsLastFetchIsKeptByAllItsReplicas` | [counted-copies](counted-copies.md) |
 | a node that has rebooted twice is offered copies last | `reboot-one`: 14 errors to none (with the rows above) | `TestANodeThatKeepsRebootingLosesLittleAndThenNothing` | [counted-copies](counted-copies.md) |
 | an item with no fetch left forces room on a trusted node | `reboot-one`: errors in 3 of 3 runs to 0 of 15 | `TestAnItemWithNoFetchLeftIsNotLeftToANodeThatKeepsRebooting` | [counted-copies](counted-copies.md) |
-| mending when a partner changes, repeated once; retrying short items | not measured | `TestKeepersMendCopies`, `TestAHealedJobIsWhole` | [keepers](keepers.md), [counted-copies](counted-copies.md) |
+| mending when a partner changes, repeated once; retrying short items | not measured | `TestReplicasMendCopies`, `TestAHealedJobIsWhole` | [keepers](keepers.md), [counted-copies](counted-copies.md) |
 | first copies give way, those in use last | a set read after a stream: 50 to 107 errors to none | `TestDataReadOnceGivesWayToDataInUse`, `TestDataInUseOutlastsAStream` | [room](room.md) |
 | the root renews the chunks where shards meet | a second fetch in 3 runs of 4 to none of 8 | `TestChunksWhereShardsMeetAreFetchedOnceThoughTheirReadersAreFarApart` | [shard-edges](shard-edges.md) |
 | a second chance for chunks that ranks have not finished | 30 to 73 refetches to 0 to 4 in 12 GB | none in the simulation | [one-pass](one-pass.md) |
@@ -308,6 +312,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |
 | [eight-machines-third](eight-machines-third.md) | What does the third set of changes come to on separate machines? | |
 | [many-machines](many-machines.md) | Does the whole launch hold on 125 machines? | |
+| [one-vocabulary](one-vocabulary.md) | Which names does the code share with the manual? | |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time go in the main job, on 499 machines? | |
 
 ## Launching

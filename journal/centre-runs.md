@@ -8,7 +8,7 @@ The holder keeps a dead front's callers waiting, so that attachment has no lifel
 
 ## What it mends
 
-All were run on the test centre with `CENTRE=treecache`. The tests are in `e2e/site_unwrapped_test.go` and `e2e/site_run_test.go`, and a bare `srun` has `TestHolderTasksThatSlurmWouldStartInTmpFail`.
+All were run on the test centre with `CENTRE=treecache`. The tests are in `e2e/site_unwrapped_test.go` and `e2e/site_run_test.go`, and a bare `srun` has `TestHelperTasksThatSlurmWouldStartInTmpFail`.
 
 | open bug | at a centre | by what |
 |---|---|---|

@@ -43,7 +43,7 @@ The recorder is [the seventh check's](seventh-independent-check.md#method). It n
 |---|---|
 | Tests of a lost mount now `ruin` the front, where they killed it. | As strict, with the same assertions. Those that still only kill it are stricter: ranks must get the right answer. |
 | In `TestNoRankRunsAnotherProgramWhichever...`, "both held" became "only the tether". | **Looser.** The tether is still tested alone, but a dead front with its supervisor and lifeline hung is not. With a watcher, a read there fails after 22.9 s, where it took 1.2. With none it waits. |
-| `TestHolderCancelsTheJobIfItsFrontIsLost` hangs the agent, and kills the front. | As strict for the holder. It no longer has a front that hangs. |
+| `TestHelperCancelsTheJobIfItsMountProcessIsLost` hangs the agent, and kills the front. | As strict for the holder. It no longer has a front that hangs. |
 | `TestTheMountsOfEndedStepsAreLetGo` counts open files at the end, in place of a limit. | A little looser: it sees a leak, and no peak. |
 | Six tests of trials gave way to six of hedges. | **Looser in two points.** Nothing replaces `TestLastFetchesThatArePutOffHoldUpNoOther`, though last fetches are still put off. None of the six bounds how often hedges come. The last fetch is guarded as closely, and late reads better. |
 | `TestReadsThatComeOutOfOrderOrTwiceAreOneStream` | Stricter. It names every chunk, once and in order. |

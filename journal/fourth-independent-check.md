@@ -63,7 +63,7 @@ Three things remained at 4f38326.
 | ec0afb0, publishing before its stores | | 151 | one |
 
 So it has, but at its default of 10 kills it would mostly pass a broken build. A store waits only while a read of the same page is unanswered, and both wait for the same chunk.
-A read that spans two chunks holds that open for as long as the second is late. `TestAFrontEndsThoughItIsKilledWhileReadsSpanChunksThatItStores` does so: the broken build hung
+A read that spans two chunks holds that open for as long as the second is late. `TestAMountProcessEndsThoughItIsKilledWhileReadsSpanChunksThatItStores` does so: the broken build hung
 at once in both guests, in `fuse_dev_do_write`, and the real one passed 5 of 5. My first version had no teeth, until chunks were fetched one at a time.
 
 ## Tests that became weaker

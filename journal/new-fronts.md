@@ -95,7 +95,7 @@ A small server in C had its inbox unmapped, and was killed just before a lookup.
 
 The kernel holds a reply's first page before it looks for the request. So a reply within one page is safe, and a longer one goes through a pipe. Read-ahead does not, since the kernel asks again for a page that fails.
 A direct read of 4 KiB, which now takes the pipe, cost 16 to 23 µs before and 19 to 23 after, in four pairs of runs.
-`TestAFrontThatIsKilledWithItsInboxSwappedOutFailsNoCall` fails five times in five without either kept row. No test kills a front in mid-reply.
+`TestAMountProcessThatIsKilledWithItsInboxSwappedOutFailsNoCall` fails five times in five without either kept row. No test kills a front in mid-reply.
 
 These are left, each only with a kill in the same microseconds:
 

@@ -31,7 +31,7 @@ Root goes by the mount table, and never looks into such a directory, since its u
 
 The epilog of a job that had the node to itself unmounts all that are idle. On shared and login nodes they stay until then, or until a reboot: there an epilog could take one from a job whose prolog has just made it.
 
-The first version unmounted other users' in the prolog, and so left the job's own. `TestHolderLeavesNothingAndKeepsOthersOut` caught that. The empty mount point still stays, since `rmdir` would also unmount it in a suspended job's namespace.
+The first version unmounted other users' in the prolog, and so left the job's own. `TestHelperLeavesNothingAndKeepsOthersOut` caught that. The empty mount point still stays, since `rmdir` would also unmount it in a suspended job's namespace.
 
 ## Costs
 

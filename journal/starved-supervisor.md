@@ -41,7 +41,7 @@ A hung front is still killed within 12 s, and a cache process within 18.
 | `TestRanksThatAreStruckInMidSearchRunNoOtherCode`: **a rank ran other code**, once, after its mount was lost | A look at a process that blocks for a second has the mount released. That came after the search's first round, so a child that had begun since the listing got an error. Three such releases were seen in later runs, though the failure did not recur | the release waits for a round that finds no more |
 | the same test once found no front | not reproduced. It was before heartbeats, on a machine that also ran out of process IDs that day | |
 | `TestACallThatOnlyWaitsForOthersRequestsEndsInTime` failed 4 of 10 runs on two crowded cores | [The look for waiters](call-deadline.md#the-look-itself-takes-time) took up to 13 s over some 24,000 threads, and held the request past even its own deadline | the request's own deadline holds meanwhile. The look skips other users' processes, and took 0.2 CPU seconds in place of 0.8. It is no faster where all threads are the user's |
-| `TestHolderCanBeKilledWhileItsMountWaitsForALookup` | No failure in 19 runs. But all of a script's waits shared 50 s, of which the holder's rule takes 22, and starved runs took up to 48 s with their set-up | each wait has 45 s |
+| `TestHelperCanBeKilledWhileItsMountWaitsForALookup` | No failure in 19 runs. But all of a script's waits shared 50 s, of which the holder's rule takes 22, and starved runs took up to 48 s with their set-up | each wait has 45 s |
 | `TestRanksBeyondTheLimitOnOpenFilesAreRefusedAloud` | Linux counts the descriptors in all of an ordinary user's sockets against `ulimit -n`, and each node's anchor has two. So 80 other nodes kept its node from starting | root runs it |
 | `TestTheWorkersOfARankThatHasLostItsVariablesSeeATreeInPlace` once could not reach Slurm's controller | not found, and not reproduced in 98 runs | a test centre that fails shows the log of a controller that has died |
 

@@ -20,8 +20,8 @@ import (
 	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // adviseSnapshots returns no advice unless saved snapshots would be of much help to the job of r.

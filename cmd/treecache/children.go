@@ -7,12 +7,12 @@ import (
 	"os"
 	"runtime"
 
-	"kestrel.example/treecache/internal/front"
-	"kestrel.example/treecache/internal/fs/escort"
-	"kestrel.example/treecache/internal/fs/warm"
+	"kestrel.example/treecache/internal/cache"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
-	"kestrel.example/treecache/internal/peer"
+	"kestrel.example/treecache/internal/mount"
+	"kestrel.example/treecache/internal/prefetch/cores"
+	"kestrel.example/treecache/internal/prefetch/warm"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -21,7 +21,7 @@ import (
 
 // serveAsChild runs the internal commands by which treecache starts itself, and returns only
 // if this is none of them. They run before main catches signals, which would cost every node
-// more threads. So a signal ends a front just as a crash does: its mount stays behind, and gives
+// more threads. So a signal ends a mount process just as a crash does: its mount stays behind, and gives
 // ranks errors. A clean unmount would show them an empty directory.
 func serveAsChild() {
 	if launch.IsShim() {
@@ -34,8 +34,8 @@ func serveAsChild() {
 	switch dir, rest := os.Args[2], os.Args[3:]; os.Args[1] {
 	case supervisor.CacheCommand:
 		err = supervisor.Inherit(job.Dir(dir), runCache)
-	case supervisor.FrontCommand:
-		err = supervisor.Inherit(job.Dir(dir), runFront)
+	case supervisor.MountProcessCommand:
+		err = supervisor.Inherit(job.Dir(dir), runMountProcess)
 	case supervisor.LifelineCommand:
 		err = supervisor.Inherit(job.Dir(dir), supervisor.RunLifeline)
 	case supervisor.NamespaceCommand:
@@ -51,12 +51,12 @@ func serveAsChild() {
 		err = rank.Become(os.Args[2:], os.Environ())
 	case warm.Command:
 		runtime.UnlockOSThread()
-		proc.IgnoreRanksSignals(true) // it ends with the front
+		proc.IgnoreRanksSignals(true) // it ends with the mount process
 		err = warm.Run(os.Args[len(os.Args)-1])
-	case escort.Command:
+	case cores.Command:
 		runtime.UnlockOSThread()
-		proc.IgnoreRanksSignals(true) // it ends with the front
-		err = escort.Spin()
+		proc.IgnoreRanksSignals(true) // it ends with the mount process
+		err = cores.Spin()
 	case launch.AgentCommand:
 		err = runAgent(dir, rest)
 	case launch.LauncherCommand:
@@ -103,15 +103,15 @@ func runCache(in supervisor.Inheritance) error {
 		return err
 	}
 	in.WatchOthers()
-	return peer.Run(context.Background(), in.Local, in.Cache, control, peers, in.Beat)
+	return cache.Run(context.Background(), in.Local, in.Cache, control, peers, in.Beat)
 }
 
-func runFront(in supervisor.Inheritance) error {
+func runMountProcess(in supervisor.Inheritance) error {
 	supervision, err := in.Supervision()
 	if err != nil {
 		return err
 	}
-	return front.Run(context.Background(), in.Local, in.Cache, supervision, in.Ready)
+	return mount.Run(context.Background(), in.Local, in.Cache, supervision, in.Ready)
 }
 
 func enter(cwd string, command []string) error {

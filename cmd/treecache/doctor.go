@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/attach/checkup"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/doctor"
+	"kestrel.example/treecache/internal/site/checkup"
 )
 
 func init() {

@@ -97,7 +97,7 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// the default because it is 14 hops deep at 9,600 nodes, and each cold lookup pays for each hop.
 	// Change these only to experiment. See journal/scale.md.
 	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "maximum number of children of a node in one distribution tree")
-	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "maximum number of distribution trees")
+	flags.IntVar(&f.MostTrees, "stripes", job.DefaultTrees, "maximum number of distribution trees")
 
 	// Gain: storage's other users keep a share of it. Off because it can only slow the job. Turn
 	// it on where a centre gives each job a budget. See journal/large-listings.md for a run under one.

@@ -19,7 +19,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/software"
-	"kestrel.example/treecache/internal/plan/imports"
+	"kestrel.example/treecache/internal/prefetch/imports"
 	"kestrel.example/treecache/internal/storage"
 )
 

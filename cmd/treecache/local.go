@@ -12,10 +12,10 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A localJob is a run of `treecache local`.

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"syscall"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
@@ -99,19 +99,19 @@ const workDirCaveat = "so give output a full path"
 // adviseStep is for a launcher's line that uses a running cache.
 func adviseStep(cache launch.Cache, command []string) {
 	here, _ := syscall.Getwd() // with none, the launcher says so
-	if line, cost := costOfWorkDir(mount.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
+	if line, cost := costOfWorkDir(fuse.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
 		adviseWorkDir(cost, startInCache(line))
 	}
 }
 
 // adviseBareSrun is for an srun that names a site installation's prefix, in a job with no treecache command.
 func adviseBareSrun(pid int) {
-	srun := mount.StartOf(pid)
+	srun := fuse.StartOf(pid)
 	words := slices.Concat(srun.Command, srun.Environ)
 	if job.Getenv(srun.Environ, job.DirVariable) != "" || slices.Equal(words, job.Marked(words)) {
 		return
 	}
-	if caller, err := cmdline.Parse(mount.StartOf(proc.ID(pid).Parent()).Command); err == nil && !caller.Srun {
+	if caller, err := cmdline.Parse(fuse.StartOf(proc.ID(pid).Parent()).Command); err == nil && !caller.Srun {
 		return // mpirun has written this line, so the user cannot change it
 	}
 	if line, cost := costOfWorkDir(srun, nil); cost != "" {
@@ -130,7 +130,7 @@ func adviseWorkDir(cost, changes string) {
 }
 
 // costOfWorkDir is costOfLookups for the directory in which a launcher in a Slurm job starts its ranks, unless that is in one of cached.
-func costOfWorkDir(launcher mount.Start, cached []string) (line cmdline.Line, cost string) {
+func costOfWorkDir(launcher fuse.Start, cached []string) (line cmdline.Line, cost string) {
 	line, _ = cmdline.Parse(launcher.Command) // or else it has no programs
 	all, _ := strconv.Atoi(job.Getenv(launcher.Environ, "SLURM_JOB_NUM_NODES"))
 	dir := cmp.Or(line.WorkDir, launch.SrunsDir(launcher.Environ))

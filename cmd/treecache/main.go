@@ -41,7 +41,7 @@ func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)
 // would lose it. So main stays on that thread until it knows that it will not exec. A node's two
 // long-lived processes never do, and skip the lock, which would cost each one more thread.
 func init() {
-	if len(os.Args) < 2 || os.Args[1] != supervisor.CacheCommand && os.Args[1] != supervisor.FrontCommand {
+	if len(os.Args) < 2 || os.Args[1] != supervisor.CacheCommand && os.Args[1] != supervisor.MountProcessCommand {
 		runtime.LockOSThread()
 	}
 }

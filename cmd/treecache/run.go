@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"kestrel.example/treecache/internal/attach/site"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/site/helper"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
@@ -123,7 +123,7 @@ func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error)
 
 // startForSteps is start, for a cache on which further commands may be launched.
 func (f *launchFlags) startForSteps(ctx context.Context, command []string) (*launch.Fleet, error) {
-	centre, _ := site.ReadConfig(site.ConfigFile) // most machines have none
+	centre, _ := helper.ReadConfig(helper.ConfigFile) // most machines have none
 	f.steps, f.options.Coverable = true, centre.Mounts
 	fleet, err := f.start(ctx, command)
 	if err != nil {

@@ -16,9 +16,9 @@ import (
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A session is a job that one command both starts and ends: `run`, `local`, or `start` until `stop`.

@@ -11,19 +11,19 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/attach/site"
+	"kestrel.example/treecache/internal/site/helper"
 )
 
-// applySiteDefaults sets those of site.DefaultFlags that c was not given: --tmp-dir from
+// applySiteDefaults sets those of helper.DefaultFlags that c was not given: --tmp-dir from
 // TREECACHE_TMP_DIR and so on, or else from the centre's configuration.
 func applySiteDefaults(c *cobra.Command) error {
-	open := slices.DeleteFunc(slices.Clone(site.DefaultFlags), func(name string) bool {
+	open := slices.DeleteFunc(slices.Clone(helper.DefaultFlags), func(name string) bool {
 		return c.Flags().Lookup(name) == nil || c.Flags().Changed(name)
 	})
 	if len(open) == 0 {
 		return nil
 	}
-	config, err := site.ReadConfig(site.ConfigFile)
+	config, err := helper.ReadConfig(helper.ConfigFile)
 	if err = cmp.Or(err, checkDefaults(config.Defaults)); err == nil {
 		for _, d := range config.Defaults {
 			if slices.Contains(open, d.Flag) {
@@ -53,11 +53,11 @@ func unflaggedLaunch() (*launchFlags, *cobra.Command) {
 }
 
 // checkDefaults names the line of the first that a launch would refuse.
-func checkDefaults(defaults []site.Default) error {
+func checkDefaults(defaults []helper.Default) error {
 	f, c := unflaggedLaunch()
 	for _, d := range defaults {
 		if err := cmp.Or(c.Flag(d.Flag).Value.Set(d.Value), f.check(), f.checkPacksDir(), f.CheckTuning()); err != nil {
-			return fmt.Errorf("%s, line %d: %w", site.ConfigFile, d.Line, err)
+			return fmt.Errorf("%s, line %d: %w", helper.ConfigFile, d.Line, err)
 		}
 	}
 	return nil

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/attach/site"
+	"kestrel.example/treecache/internal/site/helper"
 )
 
 func TestADefaultThatNoLaunchCanUseIsRefused(t *testing.T) {
-	assert.NoError(t, checkDefaults([]site.Default{{Flag: "packs-dir", Value: "/local"}, {Flag: "interface", Value: "hsn*"}}))
-	assert.Error(t, checkDefaults([]site.Default{{Flag: "packs-dir", Value: "$TMPDIR"}}))
-	assert.Error(t, checkDefaults([]site.Default{{Flag: "interface", Value: "eth0, fast0"}}))
+	assert.NoError(t, checkDefaults([]helper.Default{{Flag: "packs-dir", Value: "/local"}, {Flag: "interface", Value: "hsn*"}}))
+	assert.Error(t, checkDefaults([]helper.Default{{Flag: "packs-dir", Value: "$TMPDIR"}}))
+	assert.Error(t, checkDefaults([]helper.Default{{Flag: "interface", Value: "eth0, fast0"}}))
 }
 
 func TestASaveTakesADefaultOfCallsThatOnlyALaunchCanMake(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -25,31 +25,31 @@ const inputVariable = "TREECACHE_PATH"
 
 func init() {
 	siteCommand.AddCommand(&cobra.Command{
-		Use: door.ListenerCommand, Hidden: true, Args: takes(0),
+		Use: rpc.ListenerCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {
 			proc.IgnoreRanksSignals(true) // ranks that have been told to end may be saving their work
-			holder, err := door.Inherit(noteEnding)
+			helper, err := rpc.Inherit(noteEnding)
 			if err != nil {
 				return err
 			}
-			return launch.Listen(holder, rootCommand.Version)
+			return launch.Listen(helper, rootCommand.Version)
 		},
 	}, &cobra.Command{
-		Use: door.StandbyCommand, Hidden: true, Args: takes(0),
+		Use: rpc.StandbyCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {
 			proc.IgnoreRanksSignals(true)
-			holder, err := door.Inherit(noteEnding)
+			helper, err := rpc.Inherit(noteEnding)
 			if err != nil {
 				return err
 			}
-			<-holder.Ended
-			if _, err := os.Stat(door.Path); err == nil { // the job goes on, with a new listener
+			<-helper.Ended
+			if _, err := os.Stat(rpc.Path); err == nil { // the job goes on, with a new listener
 				return nil
 			}
 			return launch.Tidy()
 		},
 	}, &cobra.Command{
-		Use: door.TidyCommand, Hidden: true, Args: takes(0),
+		Use: rpc.TidyCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error { return launch.Tidy() },
 	}, &cobra.Command{
 		Use: launch.StarterCommand, Hidden: true, Args: takes(0),
@@ -63,7 +63,7 @@ func init() {
 	})
 }
 
-func noteEnding(e door.Ending) {
+func noteEnding(e rpc.Ending) {
 	if e.Uncancelled {
 		launch.HaltScript(context.Background(), e.Reason)
 	} else {
@@ -101,7 +101,7 @@ func planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Option
 		}
 		f.Pins = append(f.Pins, filepath.Clean(path))
 	}
-	if j, _ := door.ReadJob(); filepath.IsAbs(j.WorkDir) { // the job may write there, wherever its first use came from
+	if j, _ := rpc.ReadJob(); filepath.IsAbs(j.WorkDir) { // the job may write there, wherever its first use came from
 		workDir, _ := job.CutSitePrefix(filepath.Clean(j.WorkDir))
 		f.Pins = append(f.Pins, workDir)
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 func init() {
@@ -21,10 +21,10 @@ func init() {
 		Use: "srunepilog", Hidden: true, Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error { return launch.SrunEpilog(c.Context()) },
 	}, &cobra.Command{
-		Use: door.WorkDirCommand, Hidden: true, Args: takes(0),
+		Use: rpc.WorkDirCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error { return launch.CheckJobsDir() },
 	}, &cobra.Command{
-		Use: door.RefuseCommand, Hidden: true, Args: takes(0),
+		Use: rpc.RefuseCommand, Hidden: true, Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error { return launch.RefuseScript(c.Context()) },
 	}, &cobra.Command{
 		Use: "taskprolog", Hidden: true, Args: takes(0),

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/attach/site"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/site/helper"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 func init() {
@@ -12,24 +12,24 @@ func init() {
 	c := &cobra.Command{
 		Use:   "view [--once]",
 		Short: "Show shared storage under /treecache, for all but jobs that have the node to themselves",
-		Long: `Mount the storage that ` + site.ConfigFile + ` lists under /treecache, and make
+		Long: `Mount the storage that ` + helper.ConfigFile + ` lists under /treecache, and make
 later mounts there read-only too. The view stays when this ends;
 "umount --lazy /treecache" removes it. Also make a directory in
 ` + owned.SiteBases + ` for each user who launches with another prefix.`,
 		Example: `  systemctl enable --now treecache-view`,
 		Args:    takes(0),
 		RunE: func(c *cobra.Command, _ []string) error {
-			config, err := site.ReadConfig(site.ConfigFile)
+			config, err := helper.ReadConfig(helper.ConfigFile)
 			switch {
 			case err != nil:
 				return err
 			case once:
-				return site.MountView(config)
+				return helper.MountView(config)
 			}
-			if err := site.ServeBases(); err != nil {
+			if err := helper.ServeBases(); err != nil {
 				notify("users cannot ask for the directories of their prefixes: %v", err) // the view must be served anyway
 			}
-			return site.ServeView(c.Context(), config)
+			return helper.ServeView(c.Context(), config)
 		},
 	}
 	c.Flags().BoolVar(&once, "once", false, "mount the view and exit")

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -37,7 +37,7 @@ With a site installation, --job finds a job from any machine, for its user and t
 				Status(context.Context) (status.Job, error)
 				Summary(context.Context) (status.Summary, error)
 			} = jobIn(state)
-			if held, _ := door.ReadJob(); number != "" || state == "" && held.ID != "" {
+			if held, _ := rpc.ReadJob(); number != "" || state == "" && held.ID != "" {
 				asked = numberedJob(cmp.Or(strings.TrimSpace(number), held.ID))
 			} else if state == "" {
 				return errors.New("name the job with --dir or --job; it can be left out under `treecache run`, and after `treecache start`")

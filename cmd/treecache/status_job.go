@@ -16,8 +16,8 @@ import (
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/attach/site"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/site/helper"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -53,7 +53,7 @@ func (j numberedJob) Status(ctx context.Context) (s status.Job, err error) {
 var errNotHere = errors.New("it does not have its nodes to itself, so only --dir can name its cache")
 
 func (j numberedJob) ask(ctx context.Context, question string, answer any) error {
-	if _, err := os.Stat(site.ConfigFile); err != nil {
+	if _, err := os.Stat(helper.ConfigFile); err != nil {
 		return fmt.Errorf("only a centre's installation knows jobs by number, so give --dir: %w", err)
 	}
 	text, err := j.askHere(ctx, question)
@@ -67,11 +67,11 @@ func (j numberedJob) ask(ctx context.Context, question string, answer any) error
 }
 
 func (j numberedJob) command(question string) []string {
-	return []string{site.Program, siteCommand.Name(), heldCommand, "--", string(j), question}
+	return []string{helper.Program, siteCommand.Name(), heldCommand, "--", string(j), question}
 }
 
 func (j numberedJob) askHere(ctx context.Context, question string) ([]byte, error) {
-	switch owner, isHere := site.OwnerOf(string(j)); {
+	switch owner, isHere := helper.OwnerOf(string(j)); {
 	case !isHere:
 		return nil, errNotHere
 	case int(owner.UID) == os.Getuid():

@@ -29,7 +29,7 @@ func (s Salt) ID(k Key) (id ID) {
 }
 
 // Place returns a number that is random for each path, and counts up along a file. It
-// lets a file's chunks take turns on stripes and keepers, which is more even than hashing.
+// lets a file's chunks take turns on trees and replicas, which is more even than hashing.
 func (id ID) Place() uint32 { return le.Uint32(id[placeAt:]) }
 
 // ReadID decodes an ID that was written with Bytes.

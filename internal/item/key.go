@@ -37,8 +37,8 @@ const (
 	// KindStat is a listed regular file's attributes, in Meta. It takes no fetch and little
 	// room, so a node asks for it in place of the entry while its ranks only look at files.
 	KindStat
-	// KindProof says, in Meta, which of a run of remembered names are unchanged. See package memory.
-	KindProof
+	// KindUnchanged says, in Meta, which of a run of remembered names are unchanged. See package memory.
+	KindUnchanged
 	// KindSlice is a part of a chunk, in Body, that a node cuts from its copy. Scattered
 	// reads ask for slices while the job's caches have room for whole chunks.
 	KindSlice
@@ -75,8 +75,8 @@ func EntryOf(path string) Key { return Key{Kind: KindEntry, Path: path} }
 // StatOf returns the key of a regular file's attributes alone.
 func StatOf(path string) Key { return Key{Kind: KindStat, Path: path} }
 
-// ProofOf returns the key of the proof of a run, whose first remembered name is at path.
-func ProofOf(path string, run uint32) Key { return Key{KindProof, path, run} }
+// UnchangedOf returns the key of the validation of a run, whose first remembered name is at path.
+func UnchangedOf(path string, run uint32) Key { return Key{KindUnchanged, path, run} }
 
 // ListingOf returns the key of a page of dir's names.
 func ListingOf(dir string, page uint32) Key { return Key{KindListing, dir, page} }
@@ -95,7 +95,7 @@ func (k Key) String() string {
 	case KindPiece, KindSlice, KindGuess:
 		offset, length := k.Range()
 		return fmt.Sprintf("the %d KiB at byte %d of %q", length>>10, offset, k.Path)
-	case KindProof:
+	case KindUnchanged:
 		return fmt.Sprintf("the proof of remembered files from %q on", k.Path)
 	default:
 		return "the job's start"

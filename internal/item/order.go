@@ -11,7 +11,7 @@ import (
 	"github.com/klauspost/compress/flate"
 
 	"kestrel.example/treecache/internal/item/wire"
-	"kestrel.example/treecache/internal/textfile"
+	"kestrel.example/treecache/internal/sys/textfile"
 )
 
 var orderWords = []string{KindEntry: "entry", KindListing: "listing", KindChunk: "chunk"}

@@ -16,8 +16,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A job file is the magic, the Spec as compressed gob, and a CRC of both.

@@ -33,10 +33,10 @@ type Spec struct {
 	ChecksWays bool
 	// Nodes lists the job's nodes. A node's number is its index.
 	Nodes []Address
-	// FanOut is the most children that a node has in a stripe when all are up.
+	// FanOut is the most children that a node has in a tree when all are up.
 	FanOut int
-	// Stripes is the most trees to spread items over.
-	Stripes int
+	// MostTrees is the most trees to spread items over.
+	MostTrees int
 	// SitePrefix says that the job's nodes serve on the prefix of a centre's installation, and not each in its own directory.
 	SitePrefix bool
 	// Lasting says that they do so until the scheduler's job ends, with no launcher to hear of errors.
@@ -135,7 +135,7 @@ const (
 	DefaultSkew         = 50 * time.Millisecond
 	DefaultDeadline     = 30 * time.Second
 	DefaultFanOut       = 8
-	DefaultStripes      = 8
+	DefaultTrees        = 8
 	DefaultStorageCalls = 256
 	DefaultMaxFetches   = 3
 )

@@ -18,10 +18,10 @@ type Local struct {
 	CacheSize int64
 	// Disk holds the part of the cache that is not in memory. It may be nil.
 	Disk *os.File
-	// Ledger is the memory that holds the node's ledger. The front has none.
+	// Ledger is the memory that holds the node's ledger. The mount process has none.
 	Ledger *os.File
-	// Legacy is the file of package legacy.
-	Legacy *os.File
+	// RestartState is the file of package restart.
+	RestartState *os.File
 	// Incarnation is random and not 0. It stays the same while the supervisor
 	// lives, which shows that what was written under it is current.
 	Incarnation uint64
@@ -45,7 +45,7 @@ type Dir string
 func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
 
 // SiteLink is a symlink to SitePrefix, in the directory of a node that serves there.
-func (d Dir) SiteLink() string { return filepath.Join(d.Entrance(), "prefix") }
+func (d Dir) SiteLink() string { return filepath.Join(d.MountHolder(), "prefix") }
 
 // Prefix is Local.Prefix for a rank, which has no Spec.
 func (d Dir) Prefix() string {
@@ -53,8 +53,8 @@ func (d Dir) Prefix() string {
 	return cmp.Or(site, d.Mount())
 }
 
-// Entrance holds what ranks need to enter the node.
-func (d Dir) Entrance() string { return filepath.Join(string(d), "entrance") }
+// MountHolder holds what ranks need to enter the node.
+func (d Dir) MountHolder() string { return filepath.Join(string(d), "entrance") }
 
 // Cache is the file that holds the cached items that have left memory.
 func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }

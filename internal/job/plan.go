@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/symlinks"
+	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
 // Limits on a job's settings.
 const (
-	MaxNodes   = 100_000
-	MaxStripes = 64
+	MaxNodes = 100_000
+	MaxTrees = 64
 	// MinDeadline outlasts the choice of a new root.
 	MinDeadline = 5 * time.Second
 	MaxDeadline = 24 * time.Hour
@@ -82,8 +82,8 @@ func (s *Spec) CheckTuning() error {
 	switch {
 	case s.FanOut < 1 || s.FanOut > MaxNodes:
 		return fmt.Errorf("--fan-out must be from 1 to %d, not %d", MaxNodes, s.FanOut)
-	case s.Stripes < 1 || s.Stripes > MaxStripes:
-		return fmt.Errorf("--stripes must be from 1 to %d, not %d", MaxStripes, s.Stripes)
+	case s.MostTrees < 1 || s.MostTrees > MaxTrees:
+		return fmt.Errorf("--stripes must be from 1 to %d, not %d", MaxTrees, s.MostTrees)
 	case s.StorageOps < 0:
 		return fmt.Errorf("--storage-ops must be 0 (no limit) or more, not %d", s.StorageOps)
 	case s.MaxFetches < 1 || s.MaxFetches > mostFetches:

@@ -12,7 +12,7 @@ import (
 
 func options(nodes int) Spec {
 	return Spec{
-		Nodes: make([]Address, nodes), FanOut: DefaultFanOut, Stripes: DefaultStripes, StorageCalls: DefaultStorageCalls,
+		Nodes: make([]Address, nodes), FanOut: DefaultFanOut, MostTrees: DefaultTrees, StorageCalls: DefaultStorageCalls,
 		MaxFetches: DefaultMaxFetches, Skew: DefaultSkew, Deadline: DefaultDeadline,
 	}
 }
@@ -74,7 +74,7 @@ func TestPlanNamesTheCauseOfBadOptions(t *testing.T) {
 	require.NoError(t, os.WriteFile("file", nil, 0o644))
 	for want, spoil := range map[string]func(*Spec){
 		"--fan-out must":                        func(o *Spec) { o.FanOut = 0 },
-		"--stripes must":                        func(o *Spec) { o.Stripes = MaxStripes + 1 },
+		"--stripes must":                        func(o *Spec) { o.MostTrees = MaxTrees + 1 },
 		"--storage-ops must":                    func(o *Spec) { o.StorageOps = -1 },
 		"--max-fetches must":                    func(o *Spec) { o.MaxFetches = 0 },
 		"--storage-calls must":                  func(o *Spec) { o.StorageCalls = 0 },

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// HostShims is where a launch's directory on each host has the shims for ranks. It is not in the mount, where a search of PATH would fail with the front.
+// HostShims is where a launch's directory on each host has the shims for ranks. It is not in the mount, where a search of PATH would fail with the mount process.
 const HostShims = "/shims"
 
 // ShimDir matches those of any launch, and the directory in which it has its shims for a script.

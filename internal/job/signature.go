@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"time"
 
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A node reads storage with its user's rights for whoever has the job's key. A pipe hides who

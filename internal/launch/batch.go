@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // No command can fail for the errors of a plain step after `start`, or of ranks that have outlived their launcher, and the script need never look
@@ -46,7 +46,7 @@ func (o *overseer) endBatchJob(reason string) {
 	if j := o.batch.Load(); j != nil && (o.launcher.dismissed.Load() || known && !failing) {
 		o.ending.Do(func() {
 			o.launcher.dismissed.Store(true) // it ends with the job, so no news need be kept for it
-			door.Job{ID: j.ID, Nodes: j.Nodes, Env: j.Env, Cancel: door.SlurmCancel(j.ID, j.Restarts)}.End(reason, func(door.Ending) {})
+			rpc.Job{ID: j.ID, Nodes: j.Nodes, Env: j.Env, Cancel: rpc.SlurmCancel(j.ID, j.Restarts)}.End(reason, func(rpc.Ending) {})
 		})
 	}
 }

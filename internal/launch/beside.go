@@ -11,11 +11,11 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
-	"kestrel.example/treecache/internal/mounttable"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/mounttable"
 )
 
 // A step has the job's user and group, and may have a mount namespace of its own. The script that starts a cache need not share those.

@@ -8,8 +8,8 @@ import (
 	"unsafe"
 
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A step and its cache speak a language that changes from build to build, and the program may be upgraded under a running job.

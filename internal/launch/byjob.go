@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // AskNewest returns what a subcommand, such as SummaryCommand, prints about the cache that this host's job started last.
 // It goes through the listener, since the job may have a /tmp of its own.
 func AskNewest(ctx context.Context, command string) ([]byte, error) {
-	j, err := door.ReadJob()
+	j, err := rpc.ReadJob()
 	if err != nil {
 		return nil, err
 	}

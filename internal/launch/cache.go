@@ -14,8 +14,8 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor/rank"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // ExecMark stands for the wrapper of each rank, where it is a whole argument of a command.

@@ -18,8 +18,8 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A word is a line of an agent's input, other than its parcel.

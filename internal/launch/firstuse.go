@@ -8,23 +8,23 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // A FirstUse is what the job's own cache is planned from, as other caches are from the command of `treecache run`.
 type FirstUse struct {
 	// Start is that of the process whose call waits, and Path is what the call names. Either may be hidden.
-	mount.Start
+	fuse.Start
 	Path string
 	// Groups are that process's, and the job's.
 	Groups []int
 }
 
 func firstUseBy(thread int) FirstUse {
-	return FirstUse{mount.StartOf(thread), mount.PathAskedBy(thread), mount.GroupsOf(thread)}
+	return FirstUse{fuse.StartOf(thread), fuse.PathAskedBy(thread), fuse.GroupsOf(thread)}
 }
 
 // ReadFirstUse reads a starter's input.
@@ -39,18 +39,18 @@ func ReadFirstUse(input io.Reader) (*FirstUse, error) {
 // completed adds what this host's processes of a job tell. A task that Slurm is just starting is hidden, so
 // the launcher stands for it, or else the script. And one that came by ssh lacks the variables of the job's submission.
 func (u FirstUse) completed(id string) FirstUse {
-	var script, launcher mount.Start
+	var script, launcher fuse.Start
 	ownSession, _ := unix.Getsid(0)
 	for _, pid := range job.OtherProcesses() {
 		if session, _ := unix.Getsid(pid); session == ownSession || job.SchedulersJob(job.EnvironOf(pid)) != id {
 			continue
 		}
-		start := mount.StartOf(pid)
+		start := fuse.StartOf(pid)
 		if _, err := cmdline.Parse(start.Command); err == nil || launcher.Command == nil {
 			launcher = start
 		}
 		if script.Command == nil {
-			script, u.Groups = start, slices.Concat(u.Groups, mount.GroupsOf(pid))
+			script, u.Groups = start, slices.Concat(u.Groups, fuse.GroupsOf(pid))
 		}
 	}
 	if len(u.Environ) == 0 {
@@ -81,7 +81,7 @@ func (u FirstUse) OnStorage() (command, environ, paths []string) {
 		}
 		return job.Fill(words, "")
 	}
-	if path, is := strings.CutPrefix(u.Path, door.Prefix+"/"); is {
+	if path, is := strings.CutPrefix(u.Path, rpc.Prefix+"/"); is {
 		paths = []string{"/" + path}
 	}
 	command, environ = strip(u.Command), strip(u.Environ)

@@ -17,12 +17,12 @@ import (
 	"time"
 	"unicode"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
@@ -130,7 +130,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())
 	}
-	if o.Script && !f.onSite() && f.onHost() && mount.IsBare(f.Prefix) { // the trial step may have failed
+	if o.Script && !f.onSite() && f.onHost() && fuse.IsBare(f.Prefix) { // the trial step may have failed
 		return nil, errors.Join(errOwnMounts, f.Stop())
 	}
 	f.showPrefix()

@@ -7,22 +7,22 @@ import (
 	"strings"
 	"syscall"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A job's listeners serve only their own build. If the centre replaces its program under a job, the job's commands go on with the old one.
 
 // jobsBuild is a copy of the program that this host's listener runs.
-const jobsBuild = door.UserDir + "/treecache"
+const jobsBuild = rpc.UserDir + "/treecache"
 
 // listenersProgram returns the link in /proc to that program, or "" if no listener of this user's is in sight.
-func listenersProgram(holder int) string {
-	for _, p := range door.Processes() {
-		if p.Parent != holder || int(p.UID) != os.Getuid() {
+func listenersProgram(helper int) string {
+	for _, p := range rpc.Processes() {
+		if p.Parent != helper || int(p.UID) != os.Getuid() {
 			continue
 		}
-		if strings.HasSuffix(procfs.Read(p.ID, "cmdline"), "\x00site\x00"+door.ListenerCommand+"\x00") {
+		if strings.HasSuffix(procfs.Read(p.ID, "cmdline"), "\x00site\x00"+rpc.ListenerCommand+"\x00") {
 			return procfs.Path(p.ID, "exe")
 		}
 	}
@@ -31,7 +31,7 @@ func listenersProgram(holder int) string {
 
 // BecomeJobsBuild starts this command again in that build, if this program has taken its place. Otherwise it returns nil.
 func BecomeJobsBuild() error {
-	j, _ := door.ReadJob() // most machines have none
+	j, _ := rpc.ReadJob() // most machines have none
 	if j.Holder == 0 {
 		return nil
 	}
@@ -52,7 +52,7 @@ func BecomeJobsBuild() error {
 
 // copyJobsBuild takes turns with other commands, since there is room for only one copy.
 func copyJobsBuild(exe string) error {
-	turn, err := os.Open(door.UserDir)
+	turn, err := os.Open(rpc.UserDir)
 	if err != nil {
 		return err
 	}

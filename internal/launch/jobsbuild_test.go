@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // The listener of 3cbe8d6 leaves no other trace.
@@ -26,9 +26,9 @@ func TestAListenerIsFoundByItsParentAndItsCommand(t *testing.T) {
 		require.NoError(t, err)
 		return c.Process.Pid
 	}
-	standby := start(door.StandbyCommand)
+	standby := start(rpc.StandbyCommand)
 	assert.Empty(t, listenersProgram(os.Getpid()))
-	want := fmt.Sprintf("/proc/%d/exe", start(door.ListenerCommand))
+	want := fmt.Sprintf("/proc/%d/exe", start(rpc.ListenerCommand))
 	assert.Equal(t, want, listenersProgram(os.Getpid()))
 	assert.Empty(t, listenersProgram(standby))
 }

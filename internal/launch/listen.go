@@ -20,13 +20,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/launch/fanout"
-	"kestrel.example/treecache/internal/launch/handover"
-	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/site/handover"
+	"kestrel.example/treecache/internal/site/listener"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const (
@@ -38,13 +38,13 @@ const (
 
 	// A listener keeps these for the one that may replace it: its voter's file, a link to each
 	// running agent's directory, and a mark that an agent of the job's own cache has started.
-	votesFile, agentLinks, lastingMark = door.UserDir + "/votes", door.UserDir + "/agents", door.UserDir + "/lasting"
+	votesFile, agentLinks, lastingMark = rpc.UserDir + "/votes", rpc.UserDir + "/agents", rpc.UserDir + "/lasting"
 )
 
 // A server is a listener's side of a site.
 type server struct {
 	site
-	job door.Job
+	job rpc.Job
 	// over is closed when the job has ended.
 	over <-chan struct{}
 	// program returns the hash of this one.
@@ -69,8 +69,8 @@ type server struct {
 
 // Listen is a host's listener. It starts agents for the job's launchers, and for the
 // job's own cache once that is wanted. When the job has ended it stops them, and returns.
-func Listen(holder *door.Listener, version string) (err error) {
-	s := &server{job: holder.Job, over: holder.Ended, due: make(chan struct{}, 1), program: sync.OnceValue(func() string {
+func Listen(helper *rpc.Listener, version string) (err error) {
+	s := &server{job: helper.Job, over: helper.Ended, due: make(chan struct{}, 1), program: sync.OnceValue(func() string {
 		program, _ := readProgram(ownProgram) // then no launcher has the same
 		return fmt.Sprintf("%x", sha256.Sum256(program))
 	})}
@@ -97,16 +97,16 @@ func Listen(holder *door.Listener, version string) (err error) {
 		s.record.follow(ctx, dir, s.job.Nodes)
 	}
 	go s.Serve(port, func(c *listener.Conn) { s.answer(ctx, c) })
-	go s.joinWhenDue(ctx, holder.Wanted)
-	<-holder.Ended
-	s.outlastRanks(holder.KillWait)
+	go s.joinWhenDue(ctx, helper.Wanted)
+	<-helper.Ended
+	s.outlastRanks(helper.KillWait)
 	s.own.endStarter(cancel)
 	err = errors.Join(port.Close(), Tidy())
 	s.killAgents()
 	return err
 }
 
-// killAgents is for those that Tidy could not reach, since the holder may have died. One has no socket if
+// killAgents is for those that Tidy could not reach, since the site helper may have died. One has no socket if
 // the scheduler has removed the job's own /tmp, or if it is half-way through removing its directory.
 func (s *server) killAgents() {
 	const dyingTime = 2 * time.Second
@@ -190,9 +190,9 @@ func OutputOf(c *exec.Cmd, log io.Writer) ([]byte, error) {
 	return out, err
 }
 
-// prefixIsTaken reports whether a front, dead or alive, has the prefix here.
+// prefixIsTaken reports whether a mount process, dead or alive, has the prefix here.
 func prefixIsTaken() bool {
-	state, _ := door.Ask() // with no holder, any call on the prefix ends the job
+	state, _ := rpc.Ask() // with no site helper, any call on the prefix ends the job
 	return state.Owner != ""
 }
 
@@ -238,7 +238,7 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 		return err
 	}
 	if r.SitePrefix && prefixIsTaken() {
-		return door.ErrTaken
+		return rpc.ErrTaken
 	}
 	if r.Lasting {
 		if _, err := scratch.Owner(r.Dir); err == nil {
@@ -250,7 +250,7 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 		}
 	}
 	link := filepath.Join(agentLinks, string(tag))
-	_ = os.Symlink(r.Dir, link) // or else the holder kills the agent, and a later launch sweeps
+	_ = os.Symlink(r.Dir, link) // or else the site helper kills the agent, and a later launch sweeps
 	defer func() {
 		if owned.Private(r.Dir) != nil { // one that was killed leaves its directory to Tidy
 			_ = os.Remove(link)
@@ -302,7 +302,7 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 		case m.stage == ready:
 			serving = true
 		case m.stage == harmed && r.Lasting && serving && !isClosed(s.over):
-			_ = door.EndJob(m.detail) // with no holder, the job is ending anyway
+			_ = rpc.EndJob(m.detail) // with no site helper, the job is ending anyway
 		case !isMessage:
 			if logged++; logged > maxLogLines {
 				continue
@@ -332,11 +332,11 @@ func install(r agentRequest) error {
 	return err
 }
 
-// postpone keeps the holder from ending the job while ranks are held, which is until a front takes the prefix or ctx ends.
+// postpone keeps the site helper from ending the job while ranks are held, which is until a mount process takes the prefix or ctx ends.
 // The root itself ends a hold that has stalled, and an agent gives up if there is no root.
 func postpone(ctx context.Context) {
-	for ; ctx.Err() == nil && !prefixIsTaken(); time.Sleep(door.BeatInterval) {
-		_ = door.Postpone() // with no holder, no front can come
+	for ; ctx.Err() == nil && !prefixIsTaken(); time.Sleep(rpc.BeatInterval) {
+		_ = rpc.Postpone() // with no site helper, no mount process can come
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/site/listener"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // At a centre, a job has a cache of its own from the first use of the prefix until it ends.
@@ -24,7 +24,7 @@ import (
 const StarterCommand = "starter"
 
 // planTime is how long a starter keeps its claim while its planning is stalled. No more than three then plan while a call waits, as promise 2 demands.
-const planTime = door.Patience / job.DefaultMaxFetches
+const planTime = rpc.Patience / job.DefaultMaxFetches
 
 // An ownCache is what the voters decide on. With it any host can join.
 type ownCache struct {
@@ -36,13 +36,13 @@ type ownCache struct {
 
 // StartOwn starts the job's own cache, unless it has one or another launch has the prefix.
 func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse) (*job.Spec, Options, error)) error {
-	state, err := door.Ask()
+	state, err := rpc.Ask()
 	if err != nil {
 		return err
 	}
 	if state.Heterogeneous {
 		return errors.New("each component of a heterogeneous job would have its own view of storage: " +
-			"write `treecache run -- srun ...`, with " + job.PrefixMark + " in place of " + door.Prefix)
+			"write `treecache run -- srun ...`, with " + job.PrefixMark + " in place of " + rpc.Prefix)
 	}
 	s, err := newSite(state.Job)
 	if err := cmp.Or(err, checkGroups(use.Groups, ownGroups())); err != nil {
@@ -103,7 +103,7 @@ func (s site) claimOwn(ctx context.Context, a Allocation) (*listener.Claim, erro
 	case errors.Is(err, listener.ErrTaken):
 		return nil, nil //nolint:nilnil // whoever waits asks again
 	case err != nil:
-		return nil, fmt.Errorf("cannot claim %s: %w", door.Prefix, err)
+		return nil, fmt.Errorf("cannot claim %s: %w", rpc.Prefix, err)
 	case claim.Earlier != nil:
 		defer claim.Release()
 		return nil, claim.Decide(claim.Earlier)

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/site/listener"
 )
 
 // Ranks may begin on every host at once. So a host asks for the job's own cache by way of its parent in a
@@ -138,7 +138,7 @@ func (s *server) askUp(ctx context.Context, use FirstUse) error {
 		}
 		break
 	}
-	return nil // even if none has answered, since their prologs may be late. The holder bounds the wait
+	return nil // even if none has answered, since their prologs may be late. The site helper bounds the wait
 }
 
 // locate returns the job's hosts, with the addresses of those named. It runs on every host, so it spares the scheduler if the names resolve.

@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/site/listener"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // mostFailures is how often a host fails to join before that ends the job, if a call waits there.
@@ -43,7 +43,7 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 			continue
 		}
 		if use == nil && seeksProgram(thread) {
-			_ = door.Missing(thread) // or else it is wanted again
+			_ = rpc.Missing(thread) // or else it is wanted again
 			continue
 		} else if use == nil {
 			use = new(firstUseBy(thread))
@@ -52,11 +52,11 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 		if own != nil {
 			err = s.join(own)
 		} else if s.own.progresses() {
-			_ = door.Postpone() // with no holder, no front can come
+			_ = rpc.Postpone() // with no site helper, no mount process can come
 		}
 		if err != nil {
 			if failures++; failures >= mostFailures && !isDue {
-				_ = door.EndJob(fmt.Sprintf("the job's cache cannot start on %s: %v", s.job.Host, err)) // or else the wait ends the job
+				_ = rpc.EndJob(fmt.Sprintf("the job's cache cannot start on %s: %v", s.job.Host, err)) // or else the wait ends the job
 			}
 		}
 		if isDue {
@@ -68,7 +68,7 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 // seeksProgram reports whether a thread only searches its PATH for treecache, in a directory that lacks it.
 // To start the job's own cache for that would take the prefix from the launch that is about to begin.
 func seeksProgram(thread int) bool {
-	file, found := job.CutSitePrefix(mount.PathAskedBy(thread))
+	file, found := job.CutSitePrefix(fuse.PathAskedBy(thread))
 	if !found || filepath.Base(file) != filepath.Base(programName) {
 		return false
 	}

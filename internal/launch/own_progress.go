@@ -10,22 +10,22 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // On busy storage a starter may plan for longer than a call may wait. So long as storage answers it, it keeps
 // its claim, and the hosts that ask for the cache have their holders wait.
 
 const (
-	// progressFile is written each door.Tick in which this host's starter has got on.
-	progressFile = door.UserDir + "/planning"
+	// progressFile is written each rpc.Tick in which this host's starter has got on.
+	progressFile = rpc.UserDir + "/planning"
 	// freshTime is how long that news counts.
-	freshTime = 2 * door.Tick
+	freshTime = 2 * rpc.Tick
 	// longestPlan is for a plan that would never end.
 	longestPlan = 5 * time.Minute
 )
 
-// followPlanning calls progressed, and writes progressFile, each time that none of this process's calls has lasted a door.Tick.
+// followPlanning calls progressed, and writes progressFile, each time that none of this process's calls has lasted a rpc.Tick.
 func followPlanning(ctx context.Context, progressed func()) {
 	ctx, cancel := context.WithTimeout(ctx, longestPlan)
 	defer cancel()
@@ -33,10 +33,10 @@ func followPlanning(ctx context.Context, progressed func()) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(door.Tick):
+		case <-time.After(rpc.Tick):
 		}
 		now := ownCalls()
-		if !slices.ContainsFunc(now, func(call door.Process) bool { return slices.Contains(before, call) }) {
+		if !slices.ContainsFunc(now, func(call rpc.Process) bool { return slices.Contains(before, call) }) {
 			progressed()
 			_ = os.WriteFile(progressFile, []byte("\n"), 0o600) // or else callers wait no longer than for a stalled one
 		}
@@ -45,7 +45,7 @@ func followPlanning(ctx context.Context, progressed func()) {
 }
 
 // ownCalls returns this process's threads that wait for more than work. One that is the same in two results has not woken between them.
-func ownCalls() (calls []door.Process) {
+func ownCalls() (calls []rpc.Process) {
 	idle := []int{unix.SYS_FUTEX, unix.SYS_EPOLL_PWAIT, unix.SYS_NANOSLEEP}
 	threads, _ := os.ReadDir("/proc/self/task") // without /proc nothing runs
 	for _, thread := range threads {
@@ -53,7 +53,7 @@ func ownCalls() (calls []door.Process) {
 		var number int
 		if _, running := fmt.Sscan(string(text), &number); running == nil && !slices.Contains(idle, number) {
 			id, _ := strconv.Atoi(thread.Name()) // the kernel wrote it
-			calls = append(calls, door.ProcessOf(id))
+			calls = append(calls, rpc.ProcessOf(id))
 		}
 	}
 	return calls

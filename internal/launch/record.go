@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -22,7 +22,7 @@ import (
 // of the job's first host therefore keeps a draft of the job's record up to date, and Tidy publishes it.
 
 const (
-	draftRecord = door.UserDir + "/record.json"
+	draftRecord = rpc.UserDir + "/record.json"
 	mostErrors  = 100
 	// noteTime bounds what the record can add to a launch.
 	noteTime = 5 * time.Second
@@ -124,7 +124,7 @@ func (r *recorder) note(ctx context.Context, reason string) {
 
 // NoteInRecord brings the record of this host's job up to date, if it has one. A reason says why the job is being ended.
 func NoteInRecord(ctx context.Context, reason string) {
-	j, _ := door.ReadJob() // then there is no record
+	j, _ := rpc.ReadJob() // then there is no record
 	s, err := newSite(j)
 	if j.Records == "" || err != nil {
 		return
@@ -142,13 +142,13 @@ func NoteInRecord(ctx context.Context, reason string) {
 }
 
 // publishRecord moves the draft, if this host has one, to the centre's directory.
-// If the job caches that in place, it fails, and the holder has it run again when the cover has gone.
+// If the job caches that in place, it fails, and the site helper has it run again when the cover has gone.
 func publishRecord() error {
 	r, err := readDraft()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	j, jobErr := door.ReadJob()
+	j, jobErr := rpc.ReadJob()
 	if err := cmp.Or(err, jobErr); err != nil {
 		return err
 	}

@@ -2,8 +2,8 @@ package launch
 
 import (
 	"kestrel.example/treecache/internal/launch/fanout"
-	"kestrel.example/treecache/internal/launch/handover"
-	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/site/handover"
+	"kestrel.example/treecache/internal/site/listener"
 )
 
 // A request opens each connection to a listener. It has one field set.
@@ -29,7 +29,7 @@ type request struct {
 	Ended listener.Span
 	// Note is for the job's record, as in NoteInRecord. It is answered by true.
 	Note *note
-	// Halt is for door.Job.Halt. It is answered by true.
+	// Halt is for rpc.Job.Halt. It is answered by true.
 	Halt *note
 }
 

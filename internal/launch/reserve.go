@@ -10,8 +10,8 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // takeOwnPrefix gives a launch a prefix in o.Parent. See whyTemporary for temporary. It is for when most hosts are listening.

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A step whose variables name a cache that has not been stopped joins that cache, or fails. A new one would have another view.
@@ -34,7 +34,7 @@ func Running() (c Cache, ok bool) {
 
 // runningOnSitePrefix is Running for a process that has lost the job's variables, as by ssh.
 func runningOnSitePrefix() (Cache, bool) {
-	state, _ := door.Ask() // most machines have no holder
+	state, _ := rpc.Ask() // most machines have no site helper
 	if state.Owner == "" {
 		return Cache{}, false
 	}

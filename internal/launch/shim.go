@@ -13,7 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // launchers are the programs for which a script finds a shim on its PATH. A shim is

@@ -9,13 +9,13 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/fanout"
-	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/launch/hostlist"
-	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/site/handover"
+	"kestrel.example/treecache/internal/site/listener"
+	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
@@ -28,7 +28,7 @@ type site struct {
 	kind agentRequest
 }
 
-func newSite(j door.Job) (s site, err error) {
+func newSite(j rpc.Job) (s site, err error) {
 	if s.hosts.Hosts, err = hostlist.Parse(j.Hosts); err == nil {
 		s.Network, err = listener.NewNetwork(j.Key)
 	}
@@ -61,7 +61,7 @@ func (s site) call(ctx context.Context, address string, r request, answer any) e
 
 // HaltScript has the job's processes killed on its first host, which runs its script, unless this is that host.
 func HaltScript(ctx context.Context, reason string) {
-	j, _ := door.ReadJob() // then it has no hosts
+	j, _ := rpc.ReadJob() // then it has no hosts
 	if s, err := newSite(j); err == nil && j.Nodes > 1 && s.firstHost() != j.Host {
 		first := s.firstHost()
 		_ = s.call(ctx, s.locate(ctx, first).address(first), request{Halt: &note{reason}}, new(bool)) // the scheduler is asked again too
@@ -70,9 +70,9 @@ func HaltScript(ctx context.Context, reason string) {
 
 // useSite has f go through the job's listeners, if it has any that can serve it, and gives spec the centre's prefix if that is wanted and free.
 func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) error {
-	state, err := door.Ask()
+	state, err := rpc.Ask()
 	if err != nil || state.ID != f.Job {
-		return nil //nolint:nilerr // most launches have no holder
+		return nil //nolint:nilerr // most launches have no site helper
 	}
 	s, err := newSite(state.Job)
 	if err != nil {
@@ -87,7 +87,7 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 		err = errors.New("this program is another build than the centre's")
 	} else if err == nil && !like.SameTmp { // ranks would not find their wrapper
 		err = errors.New("each step has its own --tmp-dir")
-	} else if j, _ := door.ReadJob(); j.OwnPIDs { // which is known once there is a listener
+	} else if j, _ := rpc.ReadJob(); j.OwnPIDs { // which is known once there is a listener
 		err = errors.New("the job has its own PID namespace")
 	} else if os.Getgid() != int(state.GID) { // the kernel admits no other to the listeners' mounts
 		err = errors.New("this command has another group than its job")
@@ -95,11 +95,11 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 		err = checkGroups(ownGroups(), like.Groups)
 	}
 	if err != nil {
-		f.notify("this launch does without the centre's installation, and %s: %v", door.Prefix, err)
+		f.notify("this launch does without the centre's installation, and %s: %v", rpc.Prefix, err)
 		return nil
 	}
 	if wantPrefix && mountns.WouldHide(spec.InPlace) {
-		f.notify("this launch's prefix is not %s, since another launch caches part of its directories in place", door.Prefix)
+		f.notify("this launch's prefix is not %s, since another launch caches part of its directories in place", rpc.Prefix)
 	} else if wantPrefix && (f.allocation.scheduled() || len(f.hosts) == len(all)) { // a job may have lost hosts, but a host file chooses some
 		if f.prefixClaim, err = s.claim(ctx, f.allocation); err == nil && f.prefixClaim.Earlier != nil {
 			f.prefixClaim.Release()
@@ -110,7 +110,7 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 		}
 		if spec.SitePrefix = err == nil; err != nil {
 			f.prefixClaim.Release()
-			f.notify("this launch's prefix is not %s, since %v", door.Prefix, err)
+			f.notify("this launch's prefix is not %s, since %v", rpc.Prefix, err)
 		}
 	}
 	f.transport = s.forSpec(spec, ownGroups())
@@ -221,7 +221,7 @@ func (s site) askAt(ctx context.Context, address string, q question) ([]byte, er
 }
 
 func (s site) rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte) {
-	const restartTime = door.Patience/4 + door.Tick // the holder's longest pause before another listener, and that one's start
+	const restartTime = rpc.Patience/4 + rpc.Tick // the site helper's longest pause before another listener, and that one's start
 	if c, err := s.open(ctx, f.allocation.address(host), restartTime, request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
 		lines, _ = io.ReadAll(c) // what it says is all that counts
 	}

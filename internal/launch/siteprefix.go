@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/handover"
+	"kestrel.example/treecache/internal/site/handover"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // This file has what differs for a launch that has the centre's prefix. Every process of the job sees its
@@ -22,8 +22,8 @@ func (c Cache) onSite() bool { return c.Prefix == job.SitePrefix }
 
 // stepsAreChecked reports whether an installation may refuse a step in dir, which Slurm would start in /tmp.
 func stepsAreChecked(dir string) bool {
-	_, err := door.Ask()
-	return err == nil || job.Within(dir, job.SitePrefix) // a login node has no holder
+	_, err := rpc.Ask()
+	return err == nil || job.Within(dir, job.SitePrefix) // a login node has no site helper
 }
 
 // closedToSlurm returns the directories that only the job's user can enter.
@@ -58,7 +58,7 @@ func (c Cache) startDaemonsElsewhere(ranksStartInCache bool) []string {
 
 // SitePrefixIsFree reports whether a launch from here can expect to get it.
 func SitePrefixIsFree() bool {
-	state, err := door.Ask()
+	state, err := rpc.Ask()
 	return err == nil && state.ID == schedulersJob() && state.Owner == ""
 }
 
@@ -69,7 +69,7 @@ func SpareSitePrefix(command []string) (marked []string, restore func()) {
 		return command, func() {}
 	}
 	handover.Hasten()
-	_ = door.Bypass(true) // with no holder, the prefix leads there anyway
+	_ = rpc.Bypass(true) // with no site helper, the prefix leads there anyway
 	set := func(environ []string) {
 		for _, setting := range environ {
 			name, value, _ := strings.Cut(setting, "=")
@@ -79,14 +79,14 @@ func SpareSitePrefix(command []string) (marked []string, restore func()) {
 	typed := slices.DeleteFunc(os.Environ(), func(setting string) bool { return !strings.Contains(setting, job.SitePrefix) })
 	set(job.Marked(typed))
 	return job.Marked(command), func() {
-		_ = door.Bypass(false) // likewise
+		_ = rpc.Bypass(false) // likewise
 		set(typed)
 	}
 }
 
 // suitsSitePrefix reports whether each host has one node, and the centre lets each tree in place be covered.
 func (f *Fleet) suitsSitePrefix(spec *job.Spec, o Options) bool {
-	j, _ := door.ReadJob() // then there is no such prefix
+	j, _ := rpc.ReadJob() // then there is no such prefix
 	return len(f.allocation.Hosts) == len(f.hosts) && !slices.ContainsFunc(spec.InPlace, func(dir string) bool {
 		return !job.WithinAny(dir, o.Coverable) || job.Holds(dir, j.Needs...)
 	})

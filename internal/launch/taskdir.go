@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
-	"kestrel.example/treecache/internal/launch/handover"
-	"kestrel.example/treecache/internal/mounttable"
-	"kestrel.example/treecache/internal/procfs"
-	"kestrel.example/treecache/internal/symlinks"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/site/handover"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/mounttable"
+	"kestrel.example/treecache/internal/sys/procfs"
+	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
 // slurmstepd enters a task's directory while its real user is root, whom a centre's cache keeps out. It then starts the task in /tmp,
@@ -29,7 +29,7 @@ import (
 // A TaskProlog can also keep the task from starting at all. But that is optional, since Slurm looks for it inside a step's container.
 
 // refusalFile holds the reason why this process's step may not run, or is empty if that is meant to start in /tmp.
-func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVariable) }
+func refusalFile() string { return rpc.UserDir + "/refused-" + os.Getenv(stepVariable) }
 
 // SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal, and cancels the step.
 // It sends an empty one for a step in /tmp, if CheckTaskInTmp would otherwise go by another directory.
@@ -64,7 +64,7 @@ func SrunEpilog(ctx context.Context) error {
 
 // A hookedStep is that of the srun which runs this process.
 type hookedStep struct {
-	srun mount.Start
+	srun fuse.Start
 	// commands is the directory of Slurm's.
 	commands string
 }
@@ -74,7 +74,7 @@ func stepOfParent() (hookedStep, error) {
 	if !strings.Contains(filepath.Base(program), "srun") {
 		return hookedStep{}, errors.New("this is not a child of srun; a centre's own SrunProlog or SrunEpilog must run treecache's by exec")
 	}
-	return hookedStep{mount.StartOf(os.Getppid()), filepath.Dir(program)}, nil
+	return hookedStep{fuse.StartOf(os.Getppid()), filepath.Dir(program)}, nil
 }
 
 func (s hookedStep) hasOwnProlog() bool {
@@ -114,11 +114,11 @@ var eachTasksFile = regexp.MustCompile(`[^%]%\d*[utnN]`)
 // hasHolders is given the result of send. That finds no directory on shared nodes, where the prefix is storage, which Slurm can enter.
 // Any other failure, as for a node that is down, tells nothing.
 func hasHolders(sending error) bool {
-	j, none := door.ReadJob()
-	return !errors.Is(sending, errNoDoor) || none == nil && j.ID == schedulersJob()
+	j, none := rpc.ReadJob()
+	return !errors.Is(sending, errNoHelperSocket) || none == nil && j.ID == schedulersJob()
 }
 
-var errNoDoor = errors.New("the job's hosts lack " + door.UserDir)
+var errNoHelperSocket = errors.New("the job's hosts lack " + rpc.UserDir)
 
 // send writes a file on each of the job's hosts.
 func (s hookedStep) send(ctx context.Context, file, text string) error {
@@ -135,7 +135,7 @@ func (s hookedStep) send(ctx context.Context, file, text string) error {
 	send.Stdin = content
 	said, err := send.CombinedOutput()
 	if err != nil && strings.Contains(string(said), "No such file or directory") {
-		return errNoDoor
+		return errNoHelperSocket
 	}
 	return err
 }
@@ -149,13 +149,13 @@ var batchErrors = regexp.MustCompile(`(?s) BatchFlag=[1-9].*
 
 // CheckJobsDir fails if this host's job is meant to start in the cache, or has its input there.
 func CheckJobsDir() error {
-	j, err := door.ReadJob()
+	j, err := rpc.ReadJob()
 	return cmp.Or(err, checkInput(j.Input), checkWorkDir(j.WorkDir))
 }
 
 // RefuseScript is run before such a job starts, and cancels it if it has a batch script. It fails if Slurm does not answer.
 func RefuseScript(ctx context.Context) error {
-	j, _ := door.ReadJob() // then it has no directory
+	j, _ := rpc.ReadJob() // then it has no directory
 	badInput := checkInput(j.Input)
 	why := cmp.Or(badInput, checkWorkDir(j.WorkDir))
 	if why == nil {
@@ -182,7 +182,7 @@ const shellDirVariable = "TASK_PWD"
 
 // CheckTaskInTmp is run by a task that is in /tmp, and fails if that was meant to start in the cache.
 func CheckTaskInTmp() error {
-	title := strings.Join(mount.StartOf(os.Getppid()).Command, " ")         // which is still slurmstepd's
+	title := strings.Join(fuse.StartOf(os.Getppid()).Command, " ")          // which is still slurmstepd's
 	if os.Getenv(stepVariable) == "" || strings.Contains(title, ".batch") { // a script has that variable if a task submitted it
 		return CheckJobsDir()
 	}
@@ -195,12 +195,12 @@ func CheckTaskInTmp() error {
 	return nil
 }
 
-func componentsOf(srun mount.Start) []cmdline.Component {
+func componentsOf(srun fuse.Start) []cmdline.Component {
 	return cmdline.Components(slices.Concat([]string{"srun"}, srun.Command[min(1, len(srun.Command)):]))
 }
 
 // taskDirs returns the directory of each of a step's components.
-func taskDirs(srun mount.Start) (dirs []string) {
+func taskDirs(srun fuse.Start) (dirs []string) {
 	dir := SrunsDir(srun.Environ)
 	for _, component := range componentsOf(srun) {
 		if dir = cmp.Or(component.Options["chdir"], dir); !filepath.IsAbs(dir) {
@@ -231,10 +231,10 @@ func checkInput(file string) error {
 
 // leadsIntoCache reports whether the way to path leads through the prefix, or through one of this host's covers. It looks into neither.
 func leadsIntoCache(path string) (leads bool) {
-	closed := []string{door.Prefix}
+	closed := []string{rpc.Prefix}
 	mounts, _ := mounttable.Read(nil) // without /proc nothing runs
 	for _, m := range mounts {
-		if strings.HasPrefix(m.Source, door.SourcePrefix) {
+		if strings.HasPrefix(m.Source, rpc.SourcePrefix) {
 			closed = append(closed, m.Mountpoint)
 		}
 	}

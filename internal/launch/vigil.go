@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/site/listener"
 )
 
 func (s *server) newVigil() *listener.Vigil {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A signalSet has a bit for each signal, as in /proc.

@@ -60,12 +60,12 @@ func (c *Core) replicate() {
 	})
 }
 
-// resign steps down, and has heir campaign without waiting for a timeout.
-func (c *Core) resign(heir topology.Node) {
-	if k := c.children[heir]; k != nil {
-		from := c.log.shared(k.history) // the heir must not have less of the log than this node
-		c.send(heir, message{kind: appendLog, round: c.round, prev: c.log.markAt(from), data: c.log.read(from, from+MaxValue)})
-		c.tell(heir, timeoutNow)
+// resign steps down, and has successor campaign without waiting for a timeout.
+func (c *Core) resign(successor topology.Node) {
+	if k := c.children[successor]; k != nil {
+		from := c.log.shared(k.history) // the successor must not have less of the log than this node
+		c.send(successor, message{kind: appendLog, round: c.round, prev: c.log.markAt(from), data: c.log.read(from, from+MaxValue)})
+		c.tell(successor, timeoutNow)
 	}
 	c.stepDown()
 }

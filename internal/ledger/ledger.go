@@ -97,11 +97,11 @@ func (l *Ledger) Suspect(node topology.Node) {
 	l.do(func(now time.Duration) { l.core.Suspect(now, node) })
 }
 
-// Heirs is [Core.Heirs].
-func (l *Ledger) Heirs() []topology.Node {
+// Successors is [Core.Successors].
+func (l *Ledger) Successors() []topology.Node {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.core.Heirs()
+	return l.core.Successors()
 }
 
 // Transfer is [Core.Transfer].

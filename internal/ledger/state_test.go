@@ -248,7 +248,7 @@ func (w *digest) process(p *process) {
 		w.ints(int(report.term), report.end)
 	}
 	if p.leader != nil {
-		w.ints(p.leader.committed, bit(p.leader.done), bit(p.leader.transfer.wanted), int(p.leader.transfer.heir), bit(p.polling()))
+		w.ints(p.leader.committed, bit(p.leader.done), bit(p.leader.transfer.wanted), int(p.leader.transfer.successor), bit(p.polling()))
 		w.ints(p.granting...)
 		for _, r := range p.leader.reserved {
 			w.ints(r.end)

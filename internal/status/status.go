@@ -17,11 +17,11 @@ type Node struct {
 	Root bool `json:"root"`
 	// Ledger says that the node is the root or one of its standbys.
 	Ledger bool `json:"ledger"`
-	// Descendants is counted in the stripe where the node has most.
+	// Descendants is counted in the tree where the node has most.
 	Descendants int `json:"descendants"`
 
 	Cache Cache `json:"cache,omitzero"`
-	Front Front `json:"front,omitzero"`
+	Mount Mount `json:"front,omitzero"`
 	// Storage is set on nodes that are or were the root.
 	Storage Storage `json:"storage,omitzero"`
 }
@@ -36,14 +36,14 @@ type Cache struct {
 	Messages      int64   `json:"received_messages"`
 	ReceivedBytes int64   `json:"received_bytes"`
 	SentBytes     int64   `json:"sent_bytes"`
-	FromKeepers   int64   `json:"items_from_keepers"`
+	FromReplicas  int64   `json:"items_from_keepers"`
 	Suspicions    int64   `json:"peers_given_up_on"`
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	PeakMemory    int64   `json:"peak_memory_bytes" sum:"highest"`
 }
 
-// Front counts what a node's ranks asked for, past the kernel's own caches.
-type Front struct {
+// Mount counts what a node's ranks asked for, past the kernel's own caches.
+type Mount struct {
 	// Requests counts FUSE requests of every kind, with those that fill the kernel's caches ahead of the ranks.
 	Requests  int64 `json:"fuse_requests"`
 	Lookups   int64 `json:"lookups"`
@@ -75,7 +75,7 @@ type Front struct {
 }
 
 // Used reports whether any process has opened a file or listed a directory.
-func (f Front) Used() bool { return f.Opened+f.Reads+f.Listings > 0 }
+func (f Mount) Used() bool { return f.Opened+f.Reads+f.Listings > 0 }
 
 // A Tree is a directory on storage, with the number and size of the files that were seen to be read below it.
 type Tree struct {
@@ -102,7 +102,7 @@ type Storage struct {
 	Fetches   int64 `json:"fetches"`
 	Refetches int64 `json:"refetches"`
 	Queued    int   `json:"queued"`
-	// Remembered counts the fetches that an earlier launch's memory answered, once proved.
+	// Remembered counts the fetches that an earlier launch's memory answered, once validated.
 	Remembered int64 `json:"remembered"`
 	// Prefetched counts items fetched before any rank waited for them.
 	Prefetched int64 `json:"prefetched"`

@@ -19,7 +19,7 @@ type Summary struct {
 	Slowest []Wait `json:"slowest"`
 
 	// Ranks, Caches and Storage are totals over the nodes that answered.
-	Ranks   Front   `json:"ranks"`
+	Ranks   Mount   `json:"ranks"`
 	Caches  Cache   `json:"caches"`
 	Storage Storage `json:"storage"`
 	// Problems holds the errors that ranks were given, the most widespread first.
@@ -66,14 +66,14 @@ func (n Node) Summary() Summary {
 	if !n.Up {
 		return Summary{Nodes: 1, Down: []Place{place}}
 	}
-	s := Summary{Nodes: 1, Up: 1, Ranks: n.Front, Caches: n.Cache, Storage: n.Storage}
+	s := Summary{Nodes: 1, Up: 1, Ranks: n.Mount, Caches: n.Cache, Storage: n.Storage}
 	if n.Root {
 		s.Root = &place
 	}
-	if n.Front.WaitSeconds > 0 {
-		s.Slowest = []Wait{{place, n.Front.WaitSeconds}}
+	if n.Mount.WaitSeconds > 0 {
+		s.Slowest = []Wait{{place, n.Mount.WaitSeconds}}
 	}
-	for _, f := range n.Front.Failures {
+	for _, f := range n.Mount.Failures {
 		s.Problems = append(s.Problems, Problem{f, 1})
 	}
 	return s
@@ -113,7 +113,7 @@ func Merge(parts []Summary) Summary {
 func first[T any](list []T, n int) []T { return list[:min(n, len(list))] }
 
 // add adds each of a node's counters to the job's. Of those tagged "highest" it keeps that.
-func add[T Front | Cache | Storage](job *T, node T) {
+func add[T Mount | Cache | Storage](job *T, node T) {
 	counters := reflect.ValueOf(node)
 	for field, total := range reflect.ValueOf(job).Elem().Fields() {
 		switch counter := counters.FieldByIndex(field.Index); {

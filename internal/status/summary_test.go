@@ -14,7 +14,7 @@ func troubledJob(nodes int) (j Job) {
 		j.Nodes = append(j.Nodes, Node{
 			Node: i, Host: fmt.Sprint("n", i), Up: i%100 != 1,
 			Cache: Cache{Term: 2, Capacity: 1 << 20},
-			Front: Front{Lookups: 10, Misses: 4, Hits: 3, Waits: 1, WaitSeconds: float64(i), Errors: 2, Failures: []Failure{
+			Mount: Mount{Lookups: 10, Misses: 4, Hits: 3, Waits: 1, WaitSeconds: float64(i), Errors: 2, Failures: []Failure{
 				{Path: "/a\nb", Reason: "it changed"}, {Path: fmt.Sprint("/own/", i), Reason: "no answer"},
 			}},
 		})
@@ -48,7 +48,7 @@ func TestTextStaysShortAtAnySize(t *testing.T) {
 
 func TestEveryCounterIsSummarized(t *testing.T) {
 	n := Node{Up: true}
-	for _, counters := range []any{&n.Front, &n.Cache, &n.Storage} {
+	for _, counters := range []any{&n.Mount, &n.Cache, &n.Storage} {
 		for _, v := range reflect.ValueOf(counters).Elem().Fields() {
 			if one := reflect.ValueOf(1); one.CanConvert(v.Type()) {
 				v.Set(one.Convert(v.Type()))
@@ -56,7 +56,7 @@ func TestEveryCounterIsSummarized(t *testing.T) {
 		}
 	}
 	s := Summarize(Job{Nodes: []Node{n}})
-	assert.Equal(t, n, Node{Up: true, Front: s.Ranks, Cache: s.Caches, Storage: s.Storage})
+	assert.Equal(t, n, Node{Up: true, Mount: s.Ranks, Cache: s.Caches, Storage: s.Storage})
 }
 
 func TestPreloadThatCannotFitIsExplained(t *testing.T) {

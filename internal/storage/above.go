@@ -14,7 +14,7 @@ import (
 
 // A server that goes by paths may answer from another tree while a directory above the name is moved: from a clone
 // with the same inode numbers and stamps, or from one that was in place only for a moment. A move stamps the directory and
-// its parent, even if it is undone, and no stamp goes back. So an answer is proved once one directory of each such pair
+// its parent, even if it is undone, and no stamp goes back. So an answer is validated once one directory of each such pair
 // has been seen unchanged by a look, which is a forced stat, that began after it. See journal/shared-looks.md.
 
 // A wayCheck finds out whether any directory on some ways has been moved since the instant.
@@ -219,5 +219,5 @@ func (c *call) leadsElsewhere(dir *handle) bool {
 
 // freshForAll is fresh for a directory. One stat serves all calls that come before it begins.
 func (c *call) freshForAll(dir *handle) (stat, error) {
-	return dir.proof.prove(alone{}, func() {}, func() (stat, error) { return c.forAll().fresh(dir) })
+	return dir.validation.validate(alone{}, func() {}, func() (stat, error) { return c.forAll().fresh(dir) })
 }

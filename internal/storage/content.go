@@ -62,7 +62,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	}
 	defer h.release()
 	var readErr error
-	st, err := h.proof.prove(turn, func() { readErr = c.fillMerged(turn.Part(), h, got, size) }, func() (stat, error) { return c.forAll().settledInPlace(h) })
+	st, err := h.validation.validate(turn, func() { readErr = c.fillMerged(turn.Part(), h, got, size) }, func() (stat, error) { return c.forAll().settledInPlace(h) })
 	switch {
 	case err != nil:
 		return err

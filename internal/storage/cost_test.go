@@ -162,7 +162,7 @@ func TestReadsThatEndDuringAStatShareOneThatFollowsThemAll(t *testing.T) {
 		)
 		const reads = 64
 		answer := make(chan struct{})
-		look := func() (stat, error) { //nolint:unparam // the type that prove takes
+		look := func() (stat, error) { //nolint:unparam // the type that validate takes
 			began := clock.Add(1)
 			if stats.Add(1) == 1 {
 				<-answer
@@ -172,7 +172,7 @@ func TestReadsThatEndDuringAStatShareOneThatFollowsThemAll(t *testing.T) {
 		for range reads {
 			all.Go(func() {
 				var ended int64
-				st, err := g.prove(alone{}, func() { ended = clock.Add(1) }, look)
+				st, err := g.validate(alone{}, func() { ended = clock.Add(1) }, look)
 				assert.NoError(t, err)
 				assert.Greater(t, st.Size, ended)
 			})
@@ -204,7 +204,7 @@ func TestAStatWaitsForReadsThatAreUnderWayButNotForLong(t *testing.T) {
 				stats atomic.Int64
 			)
 			read := func(took time.Duration) {
-				_, _ = g.prove(alone{}, func() { time.Sleep(took) }, func() (stat, error) {
+				_, _ = g.validate(alone{}, func() { time.Sleep(took) }, func() (stat, error) {
 					stats.Add(1)
 					time.Sleep(statTime)
 					return stat{}, nil

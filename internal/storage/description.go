@@ -5,8 +5,8 @@ import (
 	"path"
 	"strings"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
 // A description is what the planner has found of the job's mounts. A root goes by it: its own table
@@ -47,7 +47,7 @@ func (r *Reader) Lacks(name string) bool {
 }
 
 // apply returns this machine's table as the job has it. first is that table as it was earlier in the job.
-// Where it differs from the job's, this machine can prove nothing, but another may.
+// Where it differs from the job's, this machine can validate nothing, but another may.
 func (d description) apply(first, now mountTable) mountTable {
 	if now == nil {
 		return nil

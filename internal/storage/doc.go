@@ -1,10 +1,10 @@
 // Package storage reads shared storage as it was at the snapshot's instant T.
 //
 // Storage keeps no old versions, so a [Reader] reads what is there now, after
-// T and past the client's cache, and then proves with a forced stat that it has
-// not changed since before T. What it cannot prove is refused with ESTALE.
+// T and past the client's cache, and then validates with a forced stat that it has
+// not changed since before T. What it cannot validate is refused with ESTALE.
 //
-// The proof runs down the tree. The caller passes in the snapshot's entry of a
+// The validation runs down the tree. The caller passes in the snapshot's entry of a
 // directory, and the Reader checks that its descriptor is that very inode. A
 // name then led to the same inode at T if the directory's listing says so, or
 // the directory is unchanged, or the inode is: rename and link stamp it too.

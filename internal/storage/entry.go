@@ -127,7 +127,7 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 
 	h, err := q.find()
 	if miss, ok := errors.AsType[noEntry](err); ok {
-		if err = q.proveMiss(miss.errno); item.IsRefusal(err) && !errors.Is(err, unix.ESTALE) {
+		if err = q.validateMiss(miss.errno); item.IsRefusal(err) && !errors.Is(err, unix.ESTALE) {
 			q.way = q.wayTo(q.dir.mount, q.dir.path)
 		}
 		return e, err
@@ -142,7 +142,7 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 	case !q.serves(h.mount):
 		return q.passThrough(h)
 	}
-	if e, err = q.prove(h); q.Twin != "" && item.IsRefusal(err) && errors.Is(err, unix.ESTALE) {
+	if e, err = q.validate(h); q.Twin != "" && item.IsRefusal(err) && errors.Is(err, unix.ESTALE) {
 		return e, cmp.Or(q.tellFromTwin(h.seen), err)
 	}
 	return e, err
@@ -167,7 +167,7 @@ func (q *entryCall) tellFromTwin(found stat) error {
 	return err
 }
 
-// noteTwin looks at the twin, if there is one. A failure only leaves less to prove a miss by.
+// noteTwin looks at the twin, if there is one. A failure only leaves less to validate a miss by.
 func (q *entryCall) noteTwin() {
 	if q.Twin == "" {
 		return
@@ -191,7 +191,7 @@ func (q *entryCall) find() (*handle, error) {
 			}
 		}
 		q.noteTwin()
-		if err := q.prepayProof(q.dir); err != nil {
+		if err := q.prepayValidation(q.dir); err != nil {
 			return nil, err
 		}
 	}
@@ -248,10 +248,10 @@ func (q *entryCall) passThrough(h *handle) (e item.Entry, err error) {
 	return e, notServed(q.Path, h.mount)
 }
 
-// prove reads what the entry needs of h, and then shows that it is the snapshot's.
-func (q *entryCall) prove(h *handle) (item.Entry, error) {
+// validate reads what the entry needs of h, and then shows that it is the snapshot's.
+func (q *entryCall) validate(h *handle) (item.Entry, error) {
 	if p, ok := q.pinned.find(q.Path, h.mount); ok && p.entry.IsDir() {
-		return q.provePin(h, p.entry)
+		return q.validatePin(h, p.entry)
 	}
 	vouched, err := q.checkListing(h)
 	if err != nil {

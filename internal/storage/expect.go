@@ -22,13 +22,13 @@ const (
 )
 
 // ListingFor is Listing where the entries of wanted will be asked for, and their content
-// is known. It may make their proofs cheaper.
+// is known. It may make their validations cheaper.
 func (r *Reader) ListingFor(ctx context.Context, path string, dir item.Entry, wanted []string) (item.Listing, error) {
 	names, err := r.list(ctx, &lister{path: path, dir: dir, wanted: wanted})
 	return names.Listing(), err
 }
 
-// expect has the listing of h bring the attributes of the wanted names, if that will prove them.
+// expect has the listing of h bring the attributes of the wanted names, if that will validate them.
 func (l *lister) expect(h *handle) {
 	if len(l.wanted) == 0 || !h.mount.listsAttributes {
 		return

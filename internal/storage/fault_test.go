@@ -120,7 +120,7 @@ func TestServerThatLosesEverythingGivesNoMisses(t *testing.T) {
 	j.everythingWorks()
 }
 
-func TestFailedProofDoesNotFetchAgain(t *testing.T) {
+func TestFailedValidationDoesNotFetchAgain(t *testing.T) {
 	t.Parallel()
 	q := &quirks{}
 	j := faultyJob(onQuirks(t, q))
@@ -130,7 +130,7 @@ func TestFailedProofDoesNotFetchAgain(t *testing.T) {
 	assert.EqualValues(t, 1+len(large), q.bytesRead.Load())
 }
 
-func TestFetchThatCannotBeProvedCountsAsOne(t *testing.T) {
+func TestFetchThatCannotBeValidatedCountsAsOne(t *testing.T) {
 	t.Parallel()
 	q := &quirks{}
 	j := faultyJob(onQuirks(t, q))

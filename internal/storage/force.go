@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ProvesInTurn reports whether the attributes of names in dir are proved one at a time, as forceLookup's are.
-func (r *Reader) ProvesInTurn(dir string) bool {
+// ValidatesInTurn reports whether the attributes of names in dir are validated one at a time, as forceLookup's are.
+func (r *Reader) ValidatesInTurn(dir string) bool {
 	table, err := r.mounts.current()
 	return err == nil && table.covering(dir).Forcible
 }

@@ -19,10 +19,10 @@ const (
 	unhurriedWait = 80 * time.Millisecond
 )
 
-// A groupStat lets one stat prove several reads of a file, as a log's group commit does. One
+// A groupStat lets one stat validate several reads of a file, as a log's group commit does. One
 // stat runs at a time as a rule, and the reads that end before the next begins share that. A stat costs
 // storage as much as a read, so it also waits a moment for reads that are under way. A read
-// that is alone is proved at once. See journal/shared-proof.md.
+// that is alone is validated at once. See journal/shared-proof.md.
 type groupStat struct {
 	mu      sync.Mutex // guards the fields below, and each group's size and isReady
 	reading int
@@ -43,9 +43,9 @@ type group struct {
 	took     time.Duration
 }
 
-// prove calls read. It returns the result of a call of look, its own or another caller's, that
+// validate calls read. It returns the result of a call of look, its own or another caller's, that
 // began after read had returned.
-func (g *groupStat) prove(turn Turn, read func(), look func() (stat, error)) (stat, error) {
+func (g *groupStat) validate(turn Turn, read func(), look func() (stat, error)) (stat, error) {
 	g.mu.Lock()
 	g.reading++
 	g.mu.Unlock()

@@ -28,9 +28,9 @@ type handle struct {
 	uncached atomic.Pointer[map[string]bool]
 	forcing  sync.Mutex // is held during a forced lookup in a directory
 	// forcers counts the lookups in a directory that would rather be forced.
-	forcers atomic.Int32
-	proof   groupStat
-	witness atomic.Pointer[witness] // of a directory; see leadsElsewhere
+	forcers    atomic.Int32
+	validation groupStat
+	witness    atomic.Pointer[witness] // of a directory; see leadsElsewhere
 	// mappingsStamp says that a file was seen with no mapping for writing, and that any later one stamps its first store.
 	mappingsStamp atomic.Bool
 

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
 const (
@@ -32,7 +32,7 @@ type clocks struct {
 	// any of those may be too long. It leaves out clocks that agree with it, and those of read-only storage.
 	lags  map[string]time.Duration
 	doubt time.Duration
-	// flaws holds, by mount point, why storage's stamps prove nothing.
+	// flaws holds, by mount point, why storage's stamps validate nothing.
 	flaws map[string]string
 }
 

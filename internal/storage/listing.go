@@ -32,7 +32,7 @@ func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item
 
 // Runs asks for a listing in parts.
 type Runs struct {
-	// Emit is given the names that have been gathered and proved, Every so often, and
+	// Emit is given the names that have been gathered and validated, Every so often, and
 	// a bookmark before which there are no others.
 	Emit  func(item.Dirents, Bookmark) error
 	Every time.Duration
@@ -42,7 +42,7 @@ type Runs struct {
 	OnlyIfMany bool
 	// Wanted is as for ListingFor.
 	Wanted []string
-	// Known, if set, reports whether an earlier snapshot proved just these names, with the stamps that
+	// Known, if set, reports whether an earlier snapshot validated just these names, with the stamps that
 	// the directory still had after this one's instant. They then need no stat. It is given only whole listings.
 	Known func(item.Dirents) bool
 }
@@ -156,7 +156,7 @@ func (l *lister) unchanged(h *handle, st stat) error {
 	return nil
 }
 
-// flush emits the names so far, if it is time to and they can be proved just now.
+// flush emits the names so far, if it is time to and they can be validated just now.
 func (l *lister) flush(h *handle) error {
 	if l.OnlyIfMany && len(l.names) >= ManyNames {
 		l.OnlyIfMany = false
@@ -222,7 +222,7 @@ func (l *lister) read(h *handle) error {
 	if err := l.stillHolds(); err != nil || l.complete {
 		return err
 	}
-	if err := cmp.Or(l.prepayProof(h), l.spend()); err != nil {
+	if err := cmp.Or(l.prepayValidation(h), l.spend()); err != nil {
 		return err
 	}
 	fd, err := unix.Open(h.procPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)

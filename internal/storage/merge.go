@@ -19,7 +19,7 @@ type Turn interface {
 	IsUrgent() bool
 	// IsBusy reports whether storage is making calls wait, so that a stat takes the place of a read.
 	IsBusy() bool
-	// ReadEnded is called when the call has only its proof left, which many share.
+	// ReadEnded is called when the call has only its validation left, which many share.
 	ReadEnded()
 	// OthersFollow reports whether other reads of the same file have been let through, and have yet to end.
 	OthersFollow() bool
@@ -59,7 +59,7 @@ func (r *Reader) ChunksPerRequest(path string) uint32 {
 }
 
 // A merge is one request for several chunks of a file. Each is still a fetch of its own,
-// with its own grant, proof and retries.
+// with its own grant, validation and retries.
 type merge struct {
 	parts []*Part
 	// absent counts the parts that have neither come nor been withdrawn.
@@ -125,7 +125,7 @@ func (c *call) readParts(h *handle, parts []*Part) {
 	if err != nil {
 		return
 	}
-	// A part's proof is a stat of its own descriptor, so no other may be read for it.
+	// A part's validation is a stat of its own descriptor, so no other may be read for it.
 	parts = slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.file != h || wholePages(p.size) > len(p.got.buf) })
 	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Compare(a.got.offset, b.got.offset) })
 	for len(parts) > 0 && c.spend() == nil {

@@ -78,7 +78,7 @@ func TestAMergedReadThatFailsCountsForEachOfItsChunks(t *testing.T) {
 	}
 }
 
-func TestEachChunkOfAMergedReadIsProved(t *testing.T) {
+func TestEachChunkOfAMergedReadIsValidated(t *testing.T) {
 	j := withLargeRequests(t)
 	j.write("large", "x"+large[1:])
 	_, errs := j.readMerged(func(bool) error { return nil }, 0, 1, 2)
@@ -109,7 +109,7 @@ func TestReadsThatBusyStorageGivesOneByOneStillShareStats(t *testing.T) {
 		read = func(left int) {
 			if left > 0 {
 				turn := oneByOne{next: func() { all.Go(func() { read(left - 1) }) }}
-				_, _ = g.prove(turn, call, func() (stat, error) { stats++; call(); return stat{}, nil })
+				_, _ = g.validate(turn, call, func() (stat, error) { stats++; call(); return stat{}, nil })
 			}
 		}
 		read(160)
@@ -136,7 +136,7 @@ func TestEvenUrgentReadsFillLargeGroupsWhileStorageIsBusy(t *testing.T) {
 		read = func(left int) {
 			if left > 0 {
 				turn := onBusyStorage{oneByOne{next: func() { all.Go(func() { read(left - 1) }) }}}
-				_, _ = g.prove(turn, call, func() (stat, error) { stats++; call(); return stat{}, nil })
+				_, _ = g.validate(turn, call, func() (stat, error) { stats++; call(); return stat{}, nil })
 			}
 		}
 		read(1000)

@@ -10,7 +10,7 @@ import (
 )
 
 // A pin is a path as it was when the job was planned. Jobs change the directories
-// around them, which no later look could then prove. And what the planner has read
+// around them, which no later look could then validate. And what the planner has read
 // is not fetched a second time.
 type pin struct {
 	// mount is the identity of its mount. A root that has another there ignores the pin.

@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/symlinks"
+	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
 const (

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
 // quirks are the habits of a FUSE file system that mirrors a directory.

@@ -28,9 +28,9 @@ var ErrNothingRead = errors.New("nothing was read")
 // ErrUnanswered is wrapped by the failure of a request for content, names or a miss. Storage may have served it, and its reply been lost.
 var ErrUnanswered = errors.New("storage may have sent it")
 
-// ErrUnproved is wrapped by a passing failure for which storage delivered something, and then
+// ErrUnvalidated is wrapped by a passing failure for which storage delivered something, and then
 // showed that it had lost track of the path. Another fetch may succeed at once.
-var ErrUnproved = errors.New("what it gave could not be proved")
+var ErrUnvalidated = errors.New("what it gave could not be proved")
 
 // A Config describes the snapshot that a Reader serves.
 type Config struct {
@@ -60,7 +60,7 @@ type Config struct {
 	Removals Removals
 }
 
-// A Reader reads storage and proves what it read. It is safe for concurrent use.
+// A Reader reads storage and validates what it read. It is safe for concurrent use.
 type Reader struct {
 	config   Config
 	patience time.Duration
@@ -178,8 +178,8 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		return nil
 	}
 	// Storage's own errno stays text, so that nobody takes it for an answer.
-	if errors.Is(err, ErrUnproved) {
-		return fmt.Errorf("cannot read %v from storage: %w", what, ErrUnproved)
+	if errors.Is(err, ErrUnvalidated) {
+		return fmt.Errorf("cannot read %v from storage: %w", what, ErrUnvalidated)
 	}
 	err = fmt.Errorf("cannot read %v from storage: %s", what, err.Error())
 	if cause := c.ctx.Err(); cause != nil {
@@ -228,7 +228,7 @@ func (c *call) noteFailedFetch(err error) { c.unanswered = !isDenial(err) && !is
 // is void the call ends, since to ask again would be a second fetch under one grant.
 func (c *call) stillHolds() error {
 	if c.void {
-		return hopeless{ErrUnproved}
+		return hopeless{ErrUnvalidated}
 	}
 	return nil
 }
@@ -271,9 +271,9 @@ func (c *call) prepay(operations int) error {
 	return nil
 }
 
-// prepayProof is called before storage is asked what dir lacks. Where a descriptor may lead
+// prepayValidation is called before storage is asked what dir lacks. Where a descriptor may lead
 // elsewhere for a while, that whole while must not fit between the answer and its stat.
-func (c *call) prepayProof(dir *handle) error {
+func (c *call) prepayValidation(dir *handle) error {
 	if !dir.mount.goesByPaths() {
 		return nil
 	}

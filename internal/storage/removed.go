@@ -3,7 +3,7 @@ package storage
 import "sync"
 
 // Removals records the paths that the snapshot has, and that storage has since been
-// proved to lack. A Reader refuses those without a lookup. Otherwise each item below a
+// validated to lack. A Reader refuses those without a lookup. Otherwise each item below a
 // removed directory would ask storage for that one missing path again.
 // It must be safe for concurrent use.
 type Removals interface {

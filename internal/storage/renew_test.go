@@ -7,10 +7,10 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 
-	"kestrel.example/treecache/internal/fstype"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
-func TestAStatThatASoftClientMayHaveAnsweredItselfProvesNothing(t *testing.T) {
+func TestAStatThatASoftClientMayHaveAnsweredItselfValidatesNothing(t *testing.T) {
 	t.Parallel()
 	assert.Zero(t, fstype.ClientOf(fstype.Mount{Type: "nfs", Options: "rw,hard,timeo=1"}).GivesUp)
 	q := &quirks{}

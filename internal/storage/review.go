@@ -103,7 +103,7 @@ func (r *reviewer) wouldShow(m *mount, t item.Timestamp) bool {
 
 // renew pins a directory again that has changed. If it is at rest since before the instant, that is
 // exact. If not, it gets the names of both listings. A name that neither has was missing at the
-// instant too, and one that only one has must prove itself when it is looked up.
+// instant too, and one that only one has must validate itself when it is looked up.
 func (r *reviewer) renew(req EntryRequest, p pin, now item.Entry, atRest bool) look {
 	var names item.Listing
 	if p.listed {

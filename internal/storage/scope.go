@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/symlinks"
+	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
 // systemDirs hold a machine's own files, even when it keeps everything on one disk.

@@ -250,7 +250,7 @@ func TestPinsOfAnotherMachinesFileSystemAreIgnored(t *testing.T) {
 	assert.Equal(t, "root", j.list("."))
 }
 
-func TestSingleMissesAreProvedByTheirDirectory(t *testing.T) {
+func TestSingleMissesAreValidatedByTheirDirectory(t *testing.T) {
 	everywhere(t, func(t *testing.T, s site) {
 		s.write("d/a", "")
 		j := s.start()

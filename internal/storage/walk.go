@@ -21,7 +21,7 @@ var (
 	errOtherInode  = errors.New("it is not the inode that the snapshot has, though nothing shows a change")
 )
 
-// A noEntry is storage's word that a lookup leads nowhere. It proves nothing yet.
+// A noEntry is storage's word that a lookup leads nowhere. It validates nothing yet.
 type noEntry struct{ errno unix.Errno }
 
 func (n noEntry) Error() string { return "lookup: " + n.errno.Error() }

@@ -5,17 +5,17 @@ import (
 	"os"
 	"syscall"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
 // An attachment is a way of showing a node's cache to ranks, and of keeping them from wrong answers when that fails.
 // It holds no state, since each of the node's processes calls its own part.
 type attachment interface {
-	// runFront keeps a front running until the mount is lost, or ctx has ended and it has left the ranks.
-	runFront(ctx context.Context, n *Node)
-	// equip completes, in the front, what that has from the supervisor.
-	equip(in Inheritance, s *mount.Supervision)
+	// runMountProcess keeps a mount process running until the mount is lost, or ctx has ended and it has left the ranks.
+	runMountProcess(ctx context.Context, n *Node)
+	// equip completes, in the mount process, what that has from the supervisor.
+	equip(in Inheritance, s *fuse.Supervision)
 	// halt keeps ranks, which are pidfds, from going on after a failure that no command will report.
 	halt(ranks []*os.File, why error)
 

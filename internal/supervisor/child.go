@@ -14,23 +14,23 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // The subcommands by which the supervisor starts a node's processes. Each takes
 // the node's directory as its argument, and must call Inherit.
 const (
-	CacheCommand     = "cache-process"
-	FrontCommand     = "front-process"
-	LifelineCommand  = "lifeline-process"
-	NamespaceCommand = "namespace-process"
+	CacheCommand        = "cache-process"
+	MountProcessCommand = "front-process"
+	LifelineCommand     = "lifeline-process"
+	NamespaceCommand    = "namespace-process"
 )
 
 // processNames are what users are told.
 var processNames = map[string]string{
-	CacheCommand: "cache process", FrontCommand: "mount process", LifelineCommand: "watchdog process", NamespaceCommand: "namespace process",
+	CacheCommand: "cache process", MountProcessCommand: "mount process", LifelineCommand: "watchdog process", NamespaceCommand: "namespace process",
 }
 
 // A child reads its childConfig from standard input, and inherits these descriptors. All
@@ -43,7 +43,7 @@ const (
 	cacheFD
 	extraFD
 	diskFD
-	legacyFD
+	restartStateFD
 	ledgerFD
 	listenerFD
 )
@@ -55,7 +55,7 @@ const (
 	isReady news = "ready"
 	// hasHarmed gives an error that a rank is about to get.
 	hasHarmed news = "harmed"
-	// These are for a mount.Oversight. wouldHarm gives a mount.Harm, as JSON.
+	// These are for a fuse.Oversight. wouldHarm gives a fuse.Harm, as JSON.
 	wouldHarm, wasUsed news = "harming", "used"
 	// sawOutage gives a failure of storage above a tree in place.
 	sawOutage news = "outage"
@@ -84,11 +84,11 @@ type child struct {
 	// heard is closed once all its news is in, and exitReason is set.
 	heard      chan struct{}
 	exitReason string
-	// It is killed if either of these delivers. Only the front has them. See Node.watchAlarm and gap.
+	// It is killed if either of these delivers. Only the mount process has them. See Node.watchAlarm and gap.
 	overdue, expired <-chan struct{}
 	// input is its standard input, which stays open for a namespace process until the job ends.
 	input *os.File
-	// Only the front and the cache process have a heartbeat. It belongs to watch, as does silence.
+	// Only the mount process and the cache process have a heartbeat. It belongs to watch, as does silence.
 	heartbeat heartbeat
 	silence   silence
 }
@@ -101,7 +101,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if command == FrontCommand || command == CacheCommand {
+		if command == MountProcessCommand || command == CacheCommand {
 			if c.heartbeat, err = newHeartbeat(); err != nil {
 				return err
 			}
@@ -228,7 +228,7 @@ func coreShare(cores, nodes int) int {
 type Inheritance struct {
 	Local job.Local
 	Cache *os.File
-	// Extra depends on the process. The cache process gets the control socket. The front and the lifeline
+	// Extra depends on the process. The cache process gets the control socket. The mount process and the lifeline
 	// process each get a line to the supervisor, and the lifeline has the anchor as its Cache. The namespace process
 	// gets "/" in the supervisor's mount namespace.
 	Extra *os.File
@@ -256,7 +256,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	in := Inheritance{
 		Local: job.Local{
 			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,
-			Disk: o.file(diskFD, dir.Cache()), Legacy: o.file(legacyFD, "legacy"), Ledger: o.file(ledgerFD, "ledger"),
+			Disk: o.file(diskFD, dir.Cache()), RestartState: o.file(restartStateFD, "legacy"), Ledger: o.file(ledgerFD, "ledger"),
 		},
 		Cache:     o.file(cacheFD, "arena"),
 		Extra:     o.file(extraFD, "extra"),
@@ -287,9 +287,9 @@ func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
 // misled tells the supervisor of an outage that may have misled ranks.
 func (in Inheritance) misled(why error) { in.tell(sawOutage, why.Error()) }
 
-// Supervision is for the front.
-func (in Inheritance) Supervision() (mount.Supervision, error) {
-	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{Software: mount.SoftwareOf(in.Local.Spec), Failed: in.harmed, Oversight: in.oversight()}}
+// Supervision is for the mount process.
+func (in Inheritance) Supervision() (fuse.Supervision, error) {
+	s := fuse.Supervision{Alarm: fuse.NewAlarm(in.alarm), Ranks: &fuse.Ranks{Software: fuse.SoftwareOf(in.Local.Spec), Failed: in.harmed, Oversight: in.oversight()}}
 	attachmentOf(in.Local.Spec).equip(in, &s)
 	err := s.Attend(in.Extra, in.Beat)
 	return s, err

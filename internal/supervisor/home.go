@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const (
@@ -73,11 +73,11 @@ func (h *home) take() (err error) {
 	}
 	// A killed supervisor's lifeline may still be killing ranks, and would take new ones for those.
 	_ = errors.Join(unix.Flock(int(h.lock.Fd()), unix.LOCK_EX), unix.Flock(int(h.lock.Fd()), unix.LOCK_UN))
-	// A dead mount stays for the front to replace, since old ranks may still look there.
+	// A dead mount stays for the mount process to replace, since old ranks may still look there.
 	if err := unix.Mkdir(h.Mount(), 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	return errors.Join(h.clear(), os.Mkdir(h.Entrance(), 0o700))
+	return errors.Join(h.clear(), os.Mkdir(h.MountHolder(), 0o700))
 }
 
 // delayNextClaim keeps a later supervisor from starting in dir until the file is closed.
@@ -93,7 +93,7 @@ func (h *home) clear() (err error) {
 			err = errors.Join(err, bad)
 		}
 	}
-	return errors.Join(err, os.RemoveAll(h.Entrance()))
+	return errors.Join(err, os.RemoveAll(h.MountHolder()))
 }
 
 // announce tells `treecache exec` how the node's start went.
@@ -111,7 +111,7 @@ func (h *home) announce(node int, ready bool) error {
 // mount point stays for the ranks that still look there.
 func (h *home) release(inUse bool) error {
 	defer h.lock.Close()
-	if err := proc.Undisturbed(func() error { return mount.Detach(h.Mount()) }); err != nil {
+	if err := proc.Undisturbed(func() error { return fuse.Detach(h.Mount()) }); err != nil {
 		return err
 	}
 	err := h.clear()

@@ -1,7 +1,7 @@
 // Package supervisor runs one machine's nodes.
 //
 // A node has two main children, both of them this same program: the cache process,
-// which serves peers, and the front, which serves the mount. The supervisor
+// which serves peers, and the mount process, which serves the mount. The supervisor
 // holds what must outlive them (the directory's lock, the cache file, the sockets
 // and the FUSE connections), and replaces either if it dies or
 // hangs. Some jobs add a namespace process (Node.open). How ranks reach the
@@ -21,8 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
 // Config says what a machine runs.
@@ -208,7 +208,7 @@ func (h *Host) failRunningRanks() {
 	}
 	found := make([]runSet, len(dirs))
 	if h.restartable && len(dirs) > 0 && job.InUse(h.state) { // one search serves all nodes, since it looks at every process
-		_, found = killRanks(mount.SoftwareOf(h.Nodes[0].Spec), true, func() {}, dirs...) // the fronts still answer
+		_, found = killRanks(fuse.SoftwareOf(h.Nodes[0].Spec), true, func() {}, dirs...) // the mount processes still answer
 	}
 	for i, n := range h.Nodes {
 		if running[i] || len(found[i].list()) > 0 {

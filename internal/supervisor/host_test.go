@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/cache/store"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/peer/store"
 )
 
 func TestDirectoryServesOneJobAtATime(t *testing.T) {

@@ -8,14 +8,14 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // Calls wait for as long as any process holds the node's anchor, even one that hangs, and no signal ends a rank
-// whose request a dead front had read. If all of those processes hang, only the cache process is left to end them.
+// whose request a dead mount process had read. If all of those processes hang, only the cache process is left to end them.
 
 // stillBeats is for how long none of them may have run. A watcher that works runs at every beat.
 const stillBeats = 7
@@ -66,7 +66,7 @@ func holdersOf(dir job.Dir) (holders []proc.ID) {
 			continue
 		}
 		line := procfs.Read(pid, "cmdline")
-		for _, command := range []string{FrontCommand, LifelineCommand, WatcherCommand} {
+		for _, command := range []string{MountProcessCommand, LifelineCommand, WatcherCommand} {
 			if line == fmt.Sprintf("treecache\x00%s\x00%s\x00", command, dir) {
 				holders = append(holders, proc.ID(pid))
 			}
@@ -83,6 +83,6 @@ func endHungNode(local job.Local, supervisor proc.ID, holders []proc.ID) {
 			_ = syscall.Kill(int(p), syscall.SIGKILL) // it may just have ended
 		}
 	}
-	killRanks(mount.SoftwareOf(local.Spec), len(local.Spec.InPlace) > 0, end, local.Dir)
+	killRanks(fuse.SoftwareOf(local.Spec), len(local.Spec.InPlace) > 0, end, local.Dir)
 	end()
 }

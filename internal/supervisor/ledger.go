@@ -16,10 +16,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/ledger"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A node that has lost its ledger must not pass for a new one, or it would vote

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/entrance"
+	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -27,11 +27,11 @@ type Load struct {
 func (l Load) Check() error {
 	threads, _ := l.threads()
 	const filesPerNode = 16
-	filesPerRank := entrance.FilesPerRank
+	filesPerRank := mountholder.FilesPerRank
 	if l.OwnRanks {
 		filesPerRank += 2
 	}
-	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + entrance.SpareFiles
+	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + mountholder.SpareFiles
 
 	refuse := func(need int, what, limit string, most int) error {
 		return fmt.Errorf("a job of this size needs about %d %s on this machine, but %s is %d", need, what, limit, most)
@@ -56,7 +56,7 @@ func (l Load) threads() (all, later int) {
 	// blocks, and a few more. Any node may become the root, whose calls are to storage.
 	const few, launcherAndSupervisor = 6, 24
 	cores := runtime.GOMAXPROCS(0)
-	processes := 3 // the front, the cache process and the lifeline
+	processes := 3 // the mount process, the cache process and the lifeline
 	if l.InPlace {
 		processes++
 	}

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/cache/protocol"
+	"kestrel.example/treecache/internal/cache/transport/mesh"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/peer/transport/mesh"
 )
 
 // Listen binds a node's port, or a free one if a.Port is 0, and returns the

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
@@ -21,10 +21,10 @@ const (
 	blockedTicks = 50
 )
 
-// loseFront is loseMount for a node that can have no more fronts.
-func (n *Node) loseFront(why error, unblock func()) {
+// loseMountProcess is loseMount for a node that can have no more mount processes.
+func (n *Node) loseMountProcess(why error, unblock func()) {
 	n.unmounted.Store(true) // first, so that ranks which end now still count
-	n.entrance.KillTethered()
+	n.mountHolder.KillTethered()
 	n.loseMount(why, unblock)
 }
 
@@ -33,7 +33,7 @@ func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
 		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
-		_, found := killRanks(mount.SoftwareOf(n.Spec), true, unblock, n.Dir)
+		_, found := killRanks(fuse.SoftwareOf(n.Spec), true, unblock, n.Dir)
 		if runs := found[0].list(); len(runs) > 0 || len(n.ranks()) > 0 {
 			n.failForLostMount(why, runs...)
 		}
@@ -51,14 +51,14 @@ func (h *Host) HasLostMount() bool {
 }
 
 func (n *Node) hasLostMount() bool {
-	return n.unmounted.Load() || n.front.Load() != 0 && (n.entrance.HasLostMount() || n.isUnmounted())
+	return n.unmounted.Load() || n.mountProcess.Load() != 0 && (n.mountHolder.HasLostMount() || n.isUnmounted())
 }
 
 // rankVariables are set by treecache, or by a launcher whose ranks it has not wrapped.
 var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMIX_RANK", "PALS_RANKID", "FLUX_TASK_RANK"}
 
 // errorsCount reports whether a process is of a rank whose errors fail the job.
-func errorsCount(start mount.Start) bool {
+func errorsCount(start fuse.Start) bool {
 	has := func(variable string) bool { return job.Getenv(start.Environ, variable) != "" }
 	return !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has)
 }
@@ -90,7 +90,7 @@ func (s *runSet) list() []job.Runs {
 //
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
-func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []runSet) {
+func killRanks(software fuse.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []runSet) {
 	found, prefixes := make([]runSet, len(nodes)), make([]string, len(nodes))
 	for i, dir := range nodes {
 		prefixes[i] = dir.Prefix()
@@ -107,7 +107,7 @@ func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nod
 		if i < 0 {
 			return false
 		}
-		start := mount.StartOf(pid)
+		start := fuse.StartOf(pid)
 		doomed := job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start.Enrolment(prefixes[i]))
 		if doomed || errorsCount(start) {
 			found[i].add(job.RunsIn(start.Environ))

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
 // A blameList is an Overseer whose commands fail for all that they are told.
@@ -44,7 +44,7 @@ func TestALostMountFailsTheRunOfARankThatIsNotWrapped(t *testing.T) {
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(t, err)
 
-	_, found := killRanks(mount.Software{}, false, func() {}, n.Dir)
+	_, found := killRanks(fuse.Software{}, false, func() {}, n.Dir)
 	n.failForLostMount(io.EOF, found[0].list()...)
 	assert.Contains(t, blamed.runs, runs)
 }

@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/cache/store"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/job/legacy"
-	"kestrel.example/treecache/internal/peer/store"
-	"kestrel.example/treecache/internal/supervisor/entrance"
+	"kestrel.example/treecache/internal/job/restart"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/supervisor/mountholder"
 )
 
 // A Node is one supervised node.
@@ -31,15 +31,15 @@ type Node struct {
 	ledgerPath string
 	// These are set by run, and closed after it has returned.
 	cache, control, namespace *os.File
-	// alarm is the timer of the front's mount.Alarm. See watchAlarm for overdue.
+	// alarm is the timer of the mount process's fuse.Alarm. See watchAlarm for overdue.
 	alarm   *os.File
 	overdue chan struct{}
-	// entrance is set by run, before front is.
-	entrance *entrance.Entrance
+	// mountHolder is set by run, before mount process is.
+	mountHolder *mountholder.Holder
 	// lifeline is the pipe to that process, if there is one. It is set before the node is ready.
 	lifeline *os.File
 
-	front               atomic.Int64 // the latest one's process ID
+	mountProcess        atomic.Int64 // the latest one's process ID
 	hadRanks, unmounted atomic.Bool
 
 	// keeper is the namespace process. storageFailed says that it has seen an outage since the last rank came.
@@ -48,7 +48,7 @@ type Node struct {
 
 	finishOnce, loseOnce, outageOnce sync.Once
 
-	// detached is closed once the front has ended.
+	// detached is closed once the mount process has ended.
 	detached chan struct{}
 
 	settle  sync.Once
@@ -108,7 +108,7 @@ func (n *Node) run(ctx context.Context) {
 		if n.control, err = listenForControl(n.Dir); err != nil {
 			return err
 		}
-		if n.Legacy, err = legacy.NewFile(); err != nil {
+		if n.RestartState, err = restart.NewFile(); err != nil {
 			return err
 		}
 		timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
@@ -118,7 +118,7 @@ func (n *Node) run(ctx context.Context) {
 		n.alarm = os.NewFile(uintptr(timer), "alarm")
 		n.cache, err = store.NewArena(n.CacheSize, n.host.cacheMemory)
 		if err == nil {
-			n.entrance, err = entrance.Open(n.Dir, mount.SoftwareOf(n.Spec), n.alarm, n.enrolled)
+			n.mountHolder, err = mountholder.Open(n.Dir, fuse.SoftwareOf(n.Spec), n.alarm, n.enrolled)
 		}
 		return err
 	})
@@ -126,12 +126,12 @@ func (n *Node) run(ctx context.Context) {
 		n.announce(err)
 		return
 	}
-	defer n.entrance.Close()
+	defer n.mountHolder.Close()
 	if n.listener == nil {
 		n.listen()
 	}
 	cache.Go(func() { n.keepCache(ctx) })
-	attachmentOf(n.Spec).runFront(ctx, n)
+	attachmentOf(n.Spec).runMountProcess(ctx, n)
 }
 
 // keepCache runs the cache process, and replaces it whenever it ends.
@@ -139,7 +139,7 @@ func (n *Node) keepCache(ctx context.Context) {
 	var pace backoff
 	for {
 		started := time.Now()
-		c, err := n.spawn(ctx, CacheCommand, n.cache, n.control, n.Disk, n.Legacy, n.Ledger, n.listener)
+		c, err := n.spawn(ctx, CacheCommand, n.cache, n.control, n.Disk, n.RestartState, n.Ledger, n.listener)
 		if err == nil {
 			err = c.watch(ctx)
 		}
@@ -185,7 +185,7 @@ func (n *Node) open(ctx context.Context) {
 		if _, killed := errors.AsType[killedError](err); !killed && n.hadRanks.Load() {
 			n.failJob(err)
 		}
-		n.loseMount(err, func() {}) // the front still answers
+		n.loseMount(err, func() {}) // the mount process still answers
 	}
 }
 
@@ -193,7 +193,7 @@ func (n *Node) open(ctx context.Context) {
 func RunNamespace(in Inheritance) error {
 	return attachmentOf(in.Local.Spec).keepBinds(in, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
-		killRanks(mount.SoftwareOf(in.Local.Spec), true, func() {}, in.Local.Dir)
+		killRanks(fuse.SoftwareOf(in.Local.Spec), true, func() {}, in.Local.Dir)
 	})
 }
 
@@ -226,7 +226,7 @@ func (n *Node) release(inUse bool) error {
 	_ = n.namespace.Close()                   // likewise
 	_ = n.control.Close()
 	_ = n.alarm.Close()
-	_ = n.Legacy.Close()
+	_ = n.RestartState.Close()
 	_ = n.listener.Close() // it may be nil
 	inUse = inUse || n.hasRunningRanks()
 	for _, rank := range n.ranks() {

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
-// An Overseer stands for commands elsewhere, whose exit status tells of this machine's errors. See mount.Oversight.
+// An Overseer stands for commands elsewhere, whose exit status tells of this machine's errors. See fuse.Oversight.
 type Overseer interface {
 	// Blame tells of an error in a process of runs. What it returns waits so long to learn that a command will fail for it.
 	Blame(runs job.Runs, why error) (isReported func(patience time.Duration) bool)
@@ -25,14 +25,14 @@ type Overseer interface {
 	Doubt() bool
 }
 
-// oversight is the front's side of an Overseer.
-func (in Inheritance) oversight() *mount.Oversight {
+// oversight is the mount process's side of an Overseer.
+func (in Inheritance) oversight() *fuse.Oversight {
 	if !in.overseen {
 		return nil
 	}
-	return &mount.Oversight{
+	return &fuse.Oversight{
 		Used: func() { in.tell(wasUsed, "") },
-		Ask: func(h mount.Harm) {
+		Ask: func(h fuse.Harm) {
 			text, _ := json.Marshal(h) // never fails
 			in.tell(wouldHarm, string(text))
 		},
@@ -41,10 +41,10 @@ func (in Inheritance) oversight() *mount.Oversight {
 
 // rule answers the detail of wouldHarm.
 func (n *Node) rule(detail string) {
-	var h mount.Harm
-	_ = json.Unmarshal([]byte(detail), &h) // the front has written it
+	var h fuse.Harm
+	_ = json.Unmarshal([]byte(detail), &h) // the mount process has written it
 	isReported := n.host.verdict.overseer.Blame(h.Runs, jobFailure(n.Node, errors.New(h.Why)))
-	go func() { n.entrance.Rule(mount.Ruling{ID: h.ID, Reported: isReported(mount.LongestRuling)}) }()
+	go func() { n.mountHolder.Rule(fuse.Ruling{ID: h.ID, Reported: isReported(fuse.LongestRuling)}) }()
 }
 
 // failJob is for a failure that any of n's ranks may have met. Those that no command will fail for do not go on.

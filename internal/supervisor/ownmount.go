@@ -8,34 +8,34 @@ import (
 	"sync"
 	"syscall"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// ownMount is the attachment that needs no privilege. The front mounts in the node's directory, trees in
+// ownMount is the attachment that needs no privilege. The mount process mounts in the node's directory, trees in
 // place are bound in a namespace that each rank enters, and watchers stand by for the node's loss.
 type ownMount struct{}
 
-// runFront leaves a lost mount where it is: ranks must get errors there, and not take an empty directory for missing files.
-func (ownMount) runFront(ctx context.Context, n *Node) {
+// runMountProcess leaves a lost mount where it is: ranks must get errors there, and not take an empty directory for missing files.
+func (ownMount) runMountProcess(ctx context.Context, n *Node) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	lifeline := sync.OnceValues(func() (func(), error) { return n.spawnLifeline(ctx) })
-	background.Go(func() { _, _ = lifeline() }) // beside the front, which ranks wait for
+	background.Go(func() { _, _ = lifeline() }) // beside the mount process, which ranks wait for
 	letGo := func() {
 		if end, err := lifeline(); err == nil {
 			end()
 		}
-		n.entrance.Close()
+		n.mountHolder.Close()
 	}
 	defer letGo() // calls on a lost mount wait until then
 
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() {
-		if !n.entrance.HasLostMount() && !n.isUnmounted() { // which may have ended the job, and must still be reported
-			n.entrance.Leave()
+		if !n.mountHolder.HasLostMount() && !n.isUnmounted() { // which may have ended the job, and must still be reported
+			n.mountHolder.Leave()
 			stop()
 		}
 	})
@@ -43,11 +43,11 @@ func (ownMount) runFront(ctx context.Context, n *Node) {
 	defer lose(nil)
 	go func() {
 		if n.awaitUnmount(mounted) {
-			n.entrance.KillTethered() // at once, since their calls do not wait
+			n.mountHolder.KillTethered() // at once, since their calls do not wait
 			lose(errors.New("it was unmounted"))
 		}
 	}()
-	err := n.keepFront(mounted, func() {
+	err := n.keepMountProcess(mounted, func() {
 		background.Go(func() {
 			if _, err := lifeline(); err != nil {
 				n.announce(err)
@@ -57,13 +57,13 @@ func (ownMount) runFront(ctx context.Context, n *Node) {
 		})
 	})
 	if wasStarting := n.announce(err); !wasStarting && watching.Err() == nil {
-		n.loseFront(cmp.Or(context.Cause(mounted), err), letGo)
+		n.loseMountProcess(cmp.Or(context.Cause(mounted), err), letGo)
 	}
 }
 
 // spawnLifeline starts the node's own watcher, which lasts until end is called.
 func (n *Node) spawnLifeline(ctx context.Context) (end func(), err error) {
-	anchor, err := n.entrance.Anchor()
+	anchor, err := n.mountHolder.Anchor()
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (n *Node) spawnLifeline(ctx context.Context) (end func(), err error) {
 	}, nil
 }
 
-func (ownMount) equip(_ Inheritance, s *mount.Supervision) { s.Connect = mount.Connect }
+func (ownMount) equip(_ Inheritance, s *fuse.Supervision) { s.Connect = fuse.Connect }
 
 func (ownMount) checkBinds() error { return proc.Undisturbed(mountns.Check) }
 

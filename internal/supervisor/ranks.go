@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// A job that the cache gave an error must not exit 0. The front tells the supervisor of such an
+// A job that the cache gave an error must not exit 0. The mount process tells the supervisor of such an
 // error before the rank has it, so the record outlasts any of the node's processes. A mount that dies
 // under ranks is an error too, so the supervisor follows each rank.
 
@@ -60,7 +60,7 @@ func (n *Node) noteFailure(why error) {
 }
 
 // enrolled is called before a rank starts.
-func (n *Node) enrolled(rank mount.Rank) {
+func (n *Node) enrolled(rank fuse.Rank) {
 	putFirstForOOMKiller(rank.PID, n.host.share)
 	limitThreads(rank.PID, n.host.threadLimit)
 	if !rank.TakesPlainErrors {

@@ -8,18 +8,18 @@ import (
 	"sync"
 	"syscall"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// siteMount is the attachment at a centre's installation. The job's holder mounts the front on job.SitePrefix, and covers
-// trees in place, for every process of the job. It also ends the job if calls wait with no front.
+// siteMount is the attachment at a centre's installation. The job's holder mounts the mount process on job.SitePrefix, and covers
+// trees in place, for every process of the job. It also ends the job if calls wait with no mount process.
 type siteMount struct{}
 
-func (siteMount) runFront(ctx context.Context, n *Node) {
+func (siteMount) runMountProcess(ctx context.Context, n *Node) {
 	n.hadRanks.Store(true) // none has to say so
 	if err := os.Symlink(job.SitePrefix, n.Dir.SiteLink()); err != nil {
 		n.announce(err)
@@ -31,7 +31,7 @@ func (siteMount) runFront(ctx context.Context, n *Node) {
 	go func() {
 		defer close(ended)
 		defer close(ready)
-		ended <- n.keepFront(serving, func() { ready <- true })
+		ended <- n.keepMountProcess(serving, func() { ready <- true })
 	}()
 	var covers sync.WaitGroup
 	covers.Go(func() {
@@ -49,9 +49,9 @@ func (siteMount) runFront(ctx context.Context, n *Node) {
 					n.failForLostMount(err)
 				}
 			}()
-			n.loseFront(err, func() {})
+			n.loseMountProcess(err, func() {})
 		}
-		n.entrance.Close()
+		n.mountHolder.Close()
 		<-ctx.Done()
 	case <-ctx.Done():
 		n.finishMemory()
@@ -61,14 +61,14 @@ func (siteMount) runFront(ctx context.Context, n *Node) {
 		<-ended
 	}
 	covers.Wait()
-	n.entrance.Leave()
-	if n.Spec.Lasting || door.GiveBack(string(n.Dir)) != nil { // unless all hosts have decided on that, it stays taken
+	n.mountHolder.Leave()
+	if n.Spec.Lasting || rpc.GiveBack(string(n.Dir)) != nil { // unless all hosts have decided on that, it stays taken
 		stop()
 	}
-	<-ended // the front serves until the last file that was opened through a cover is closed
+	<-ended // the mount process serves until the last file that was opened through a cover is closed
 }
 
-// endJobIfOverdue keeps the deadline of a call that had waited long when the front died. The holder counts only from then.
+// endJobIfOverdue keeps the deadline of a call that had waited long when the mount process died. The holder counts only from then.
 func (n *Node) endJobIfOverdue() {
 	select {
 	case <-n.overdue:
@@ -78,11 +78,11 @@ func (n *Node) endJobIfOverdue() {
 }
 
 func endJob(why error) {
-	_ = door.EndJob(why.Error()) // with no holder, the job is ending anyway
+	_ = rpc.EndJob(why.Error()) // with no holder, the job is ending anyway
 }
 
-func (siteMount) equip(in Inheritance, s *mount.Supervision) {
-	s.Connect = func(string) ([]int, error) { return mount.Take(string(in.Local.Dir)) }
+func (siteMount) equip(in Inheritance, s *fuse.Supervision) {
+	s.Connect = func(string) ([]int, error) { return fuse.Take(string(in.Local.Dir)) }
 	s.Ranks.Everyone = true
 	end := func(why error) { endJob(jobFailure(in.Local.Node, why)) }
 	if o := s.Ranks.Oversight; o != nil {
@@ -94,7 +94,7 @@ func (siteMount) equip(in Inheritance, s *mount.Supervision) {
 
 // isRankOnSitePrefix reports whether a process is of a rank that has a file of the cache open, or names the prefix in its command or variables.
 func isRankOnSitePrefix(pid int) bool {
-	start := mount.StartOf(pid)
+	start := fuse.StartOf(pid)
 	words := slices.Concat(start.Command, start.Environ)
 	return errorsCount(start) && (proc.ID(pid).Holds(job.SitePrefix) || !slices.Equal(job.Marked(words), words) && job.Shares(pid, job.SitePrefix))
 }

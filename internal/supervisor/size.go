@@ -8,9 +8,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
+	"kestrel.example/treecache/internal/cache/store"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
 // Room is what a machine has for caches.

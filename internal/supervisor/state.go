@@ -10,12 +10,12 @@ import (
 	"strconv"
 	"time"
 
-	"kestrel.example/treecache/internal/front/client"
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/mount/client"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/status"
-	"kestrel.example/treecache/internal/supervisor/entrance"
+	"kestrel.example/treecache/internal/supervisor/mountholder"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // SlotDir returns the directory of a machine's i-th node.
@@ -73,12 +73,12 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 }
 
 func joinMount(dir job.Dir) error {
-	return entrance.UnlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) })
+	return mountholder.UnlessFrozen(dir, func() error { return fuse.Join(dir.MountHolder(), dir.Mount()) })
 }
 
 // Show mounts the prefix of the node in dir, which is ready, if this process's mount namespace lacks it.
 func Show(dir job.Dir) error {
-	if !mount.IsBare(dir.Mount()) {
+	if !fuse.IsBare(dir.Mount()) {
 		return nil
 	}
 	return joinMount(dir)

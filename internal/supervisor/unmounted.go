@@ -5,15 +5,15 @@ import (
 	"os"
 	"time"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 )
 
 // A mount that is in use can only be unmounted lazily. Its connection then lasts for as long as any
-// file is open there, and the front's own helper always has one. So only the mount point tells.
+// file is open there, and the mount process's own helper always has one. So only the mount point tells.
 
 // isUnmounted reports whether the node's own mount has left the prefix.
 func (n *Node) isUnmounted() bool {
-	return !n.Spec.SitePrefix && n.isReady() && mount.IsBare(n.Dir.Mount())
+	return !n.Spec.SitePrefix && n.isReady() && fuse.IsBare(n.Dir.Mount())
 }
 
 // awaitUnmount reports true once isUnmounted does, or false if ctx ends first.

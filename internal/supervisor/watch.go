@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/front/client"
+	"kestrel.example/treecache/internal/mount/client"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -20,13 +20,13 @@ const (
 	// of the whole machine counts as one. After hungBeats it is killed. That is at most 18 s after its
 	// last heartbeat, which leaves a new cache process time to answer within a read's deadline.
 	hungBeats = 5
-	// A front gets 12 s, since a centre's holder ends the job after 20.
-	frontHungBeats = 3
+	// A mount process gets 12 s, since a centre's holder ends the job after 20.
+	mountProcessHungBeats = 3
 	// proofBeats is for how many beats in a row it must also have had no excuse.
 	proofBeats = 2
 
 	// A call that has already waited long cannot wait for that. Once it is overdue, the
-	// front has overdueLooks of overdueLook to answer it.
+	// mountProcess has overdueLooks of overdueLook to answer it.
 	overdueLooks = 6
 	overdueLook  = 250 * time.Millisecond
 
@@ -111,9 +111,9 @@ func (c *child) look() error {
 	}
 	hungAt := hungBeats
 	excused := c.Runnable() && c.CPUTime()-s.cpuTime < fairChance // it is waiting for a core, as a replacement would too
-	if c.command == FrontCommand {
-		// A disk may come back, and no other front can start until this one has ended.
-		hungAt, excused = frontHungBeats, excused || c.Blocked()
+	if c.command == MountProcessCommand {
+		// A disk may come back, and no other mount process can start until this one has ended.
+		hungAt, excused = mountProcessHungBeats, excused || c.Blocked()
 	}
 	if excused {
 		s.beats = min(s.beats, hungAt-proofBeats)
@@ -125,7 +125,7 @@ func (c *child) look() error {
 }
 
 // finish gives c a moment before it is killed at the job's end. The cache process and the
-// front write out the job's memory. The namespace process says whether all went well.
+// mount process write out the job's memory. The namespace process says whether all went well.
 func (c *child) finish() error {
 	if c.command != NamespaceCommand {
 		c.node.finishMemory()

@@ -24,7 +24,7 @@ func silentChild(t *testing.T, command string, program ...string) *child {
 
 func TestAChildIsJudgedByItsHeartbeatWithNoOtherWorkOfTheSupervisors(t *testing.T) {
 	t.Parallel()
-	for command, limit := range map[string]int{FrontCommand: frontHungBeats, CacheCommand: hungBeats} {
+	for command, limit := range map[string]int{MountProcessCommand: mountProcessHungBeats, CacheCommand: hungBeats} {
 		c := silentChild(t, command, "import os, signal; os.kill(os.getpid(), signal.SIGSTOP)")
 		<-c.Stops()
 		for range 3 {
@@ -51,15 +51,15 @@ func TestARunnableChildIsHungOnlyOnceItHasHadItsChance(t *testing.T) {
 	require.ErrorContains(t, c.look(), "hung and was killed")
 }
 
-func TestASilentFrontIsKilledOnlyOnceItsDiskHasAnswered(t *testing.T) {
+func TestASilentMountProcessIsKilledOnlyOnceItsDiskHasAnswered(t *testing.T) {
 	t.Parallel()
 	disk := t.TempDir() + "/disk"
 	require.NoError(t, syscall.Mkfifo(disk, 0o600))
 	// Until its child has opened the pipe, a parent waits as it would for a disk.
-	const front = `import os, sys, time
+	const mountProcess = `import os, sys, time
 os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 9, sys.argv[1], os.O_RDONLY, 0)])
 time.sleep(600)`
-	c := silentChild(t, FrontCommand, front, disk)
+	c := silentChild(t, MountProcessCommand, mountProcess, disk)
 	ended := make(chan error, 1)
 	go func() { ended <- c.watch(t.Context()) }()
 

@@ -17,15 +17,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/entrance"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // A watcher stands by for the loss of a whole node. It holds the node's anchor, so that calls wait and do not fail. If the
-// supervisor dies, or leaves a front dead or hung, it kills the ranks that have software there, and then lets the calls fail.
+// supervisor dies, or leaves a mount process dead or hung, it kills the ranks that have software there, and then lets the calls fail.
 //
 // Each node starts one, its lifeline. But a scheduler kills or freezes all of a node's processes together, since they are one step.
 // So ranks that join from outside bring another into their own step. Ranks with the same parent share one, or on a crowded
@@ -37,7 +37,7 @@ const (
 	WatcherCommand      = "watcher-process"
 )
 
-// A watcher reads its entrance.Brief from standard input, and inherits these descriptors.
+// A watcher reads its mountholder.Brief from standard input, and inherits these descriptors.
 const (
 	supervisorFD = 3 + iota
 	ranksSocketFD
@@ -48,9 +48,9 @@ const (
 // A watcher counts time in ticks that it was awake for. It acts after the supervisor would have.
 const (
 	watcherTick = 500 * time.Millisecond
-	// A front that has used no processor time for suspectTicks has missed its heartbeats, and is killed after silentTicks.
+	// A mount process that has used no processor time for suspectTicks has missed its heartbeats, and is killed after silentTicks.
 	suspectTicks, silentTicks = 24, 44
-	// lateTicks is how long a front may leave an overdue call.
+	// lateTicks is how long a mount process may leave an overdue call.
 	lateTicks = 5
 	// watcherWait bounds a rank's wait for its watcher.
 	watcherWait = 5 * time.Second
@@ -59,11 +59,11 @@ const (
 // beWatched sees to it that a watcher of the node in dir lives as long as this process.
 // A rank runs without one, so it fails only if the node is frozen.
 func beWatched(dir job.Dir) error {
-	err := shareWatcher(dir, entrance.Siblings, strconv.Itoa(os.Getppid()))
-	if err != nil && !errors.Is(err, entrance.ErrFrozen) {
-		err = shareWatcher(dir, entrance.RestOfStep, ownStep())
+	err := shareWatcher(dir, mountholder.Siblings, strconv.Itoa(os.Getppid()))
+	if err != nil && !errors.Is(err, mountholder.ErrFrozen) {
+		err = shareWatcher(dir, mountholder.RestOfStep, ownStep())
 	}
-	if errors.Is(err, entrance.ErrFrozen) {
+	if errors.Is(err, mountholder.ErrFrozen) {
 		return err
 	}
 	return nil
@@ -80,7 +80,7 @@ func ownStep() string {
 }
 
 // shareWatcher joins the watcher of the ranks that give the same key.
-func shareWatcher(dir job.Dir, whom entrance.Watched, key string) (err error) {
+func shareWatcher(dir job.Dir, whom mountholder.Watched, key string) (err error) {
 	// An abstract name needs no disk, which may have stalled, and goes with its socket.
 	name := fmt.Sprintf("@treecache-watcher-%x", sha256.Sum224([]byte(key+"\x00"+string(dir))))
 	for range 3 { // one that is just ending takes no more
@@ -92,7 +92,7 @@ func shareWatcher(dir job.Dir, whom entrance.Watched, key string) (err error) {
 }
 
 // joinWatcher waits until the watcher at name has taken this process on, and starts one if none is there.
-func joinWatcher(dir job.Dir, whom entrance.Watched, name string) error {
+func joinWatcher(dir job.Dir, whom mountholder.Watched, name string) error {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return err
@@ -114,8 +114,8 @@ func joinWatcher(dir job.Dir, whom entrance.Watched, name string) error {
 	if errors.Is(err, io.EOF) { // it answers by closing
 		return nil
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) { // it is slow and will come to it, unless a frozen front keeps it from starting
-		return entrance.UnlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) })
+	if errors.Is(err, os.ErrDeadlineExceeded) { // it is slow and will come to it, unless a frozen mount process keeps it from starting
+		return mountholder.UnlessFrozen(dir, func() error { return fuse.Join(dir.MountHolder(), dir.Mount()) })
 	}
 	return err
 }
@@ -148,11 +148,11 @@ func connectOrListen(socket int, name string) (*os.File, error) {
 	return nil, errors.Join(err, unix.Close(listener))
 }
 
-func startWatcher(dir job.Dir, whom entrance.Watched, listener *os.File) error {
+func startWatcher(dir job.Dir, whom mountholder.Watched, listener *os.File) error {
 	var files []*os.File
-	var brief entrance.Brief
-	if err := entrance.UnlessFrozen(dir, func() (err error) {
-		files, brief, err = entrance.Watch(dir, whom)
+	var brief mountholder.Brief
+	if err := mountholder.UnlessFrozen(dir, func() (err error) {
+		files, brief, err = mountholder.Watch(dir, whom)
 		return err
 	}); err != nil {
 		return err
@@ -196,8 +196,8 @@ func StartWatcher(dir job.Dir) error {
 
 type watcher struct {
 	dir      job.Dir
-	software mount.Software
-	anchor   entrance.Anchor
+	software fuse.Software
+	anchor   mountholder.Anchor
 	alarm    *os.File
 	// supervisor is the descriptor that closes with it. Ranks come by listener, which is -1 for the lifeline.
 	supervisor, listener int32
@@ -206,16 +206,16 @@ type watcher struct {
 	// namespace keeps the number of the ranks' mount namespace from passing to a stranger's. With inPlace, there is yet to be one.
 	namespace *os.File
 	inPlace   bool
-	// abort is open if the last tick found a call waiting, and the front frozen in a way that holds SIGKILL back. See mount.OpenAbort.
+	// abort is open if the last tick found a call waiting, and the mount process frozen in a way that holds SIGKILL back. See fuse.OpenAbort.
 	abort *os.File
 	// ranks holds the process ID for each pidfd.
 	ranks map[int32]proc.ID
 
 	// These are as of the last tick.
-	front   proc.ID
-	cpuTime time.Duration
-	ticked  time.Time
-	// These count ticks: of the front's silence, of its lateness, and for which lateness is still excused.
+	mountProcess proc.ID
+	cpuTime      time.Duration
+	ticked       time.Time
+	// These count ticks: of the mount process's silence, of its lateness, and for which lateness is still excused.
 	silent, late, excused int
 }
 
@@ -224,10 +224,10 @@ func RunLifeline(in Inheritance) error {
 	defer in.Cache.Close()
 	defer in.Extra.Close()
 	defer delayNextClaim(in.Local.Dir).Close()
-	// Until the node is ready it has no rank to guard, so its front may be away for any time.
+	// Until the node is ready it has no rank to guard, so its mount process may be away for any time.
 	_, _ = in.Extra.Read(make([]byte, 1)) // if the supervisor has died, run finds that too
 	w := watcher{
-		dir: in.Local.Dir, software: mount.SoftwareOf(in.Local.Spec), anchor: entrance.Anchor(in.Cache.Fd()), alarm: in.alarm,
+		dir: in.Local.Dir, software: fuse.SoftwareOf(in.Local.Spec), anchor: mountholder.Anchor(in.Cache.Fd()), alarm: in.alarm,
 		supervisor: int32(in.Extra.Fd()), listener: -1, stride: int(proc.Beat / watcherTick), inPlace: len(in.Local.Spec.InPlace) > 0,
 	}
 	return w.run()
@@ -235,7 +235,7 @@ func RunLifeline(in Inheritance) error {
 
 // RunWatcher is a watcher that ranks have brought.
 func RunWatcher(dir job.Dir) error {
-	var brief entrance.Brief
+	var brief mountholder.Brief
 	if err := gob.NewDecoder(os.Stdin).Decode(&brief); err != nil {
 		return fmt.Errorf("this command is only for treecache itself to run: %w", err)
 	}
@@ -247,7 +247,7 @@ func RunWatcher(dir job.Dir) error {
 	return w.run()
 }
 
-// run returns why the node was lost, if it was. It must not touch the mount: a call that a dead front had taken up would keep it from ending.
+// run returns why the node was lost, if it was. It must not touch the mount: a call that a dead mount process had taken up would keep it from ending.
 func (w *watcher) run() error {
 	w.ranks, w.ticked = map[int32]proc.ID{}, time.Now()
 	why := w.watch()
@@ -280,7 +280,7 @@ func (w *watcher) watch() error {
 			switch {
 			case e.Revents == 0:
 			case e.Fd == w.supervisor:
-				if unread, _ := unix.IoctlGetInt(int(e.Fd), unix.TIOCINQ); unread > 0 { // see entrance.Watch
+				if unread, _ := unix.IoctlGetInt(int(e.Fd), unix.TIOCINQ); unread > 0 { // see mountholder.Watch
 					return nil
 				}
 				return errors.New("its supervisor died")
@@ -300,10 +300,10 @@ func (w *watcher) watch() error {
 	return nil
 }
 
-// endHungNode kills the front and, if ranks are tethered, the supervisor. Only its tether finds a rank that has lost its environment.
+// endHungNode kills the mount process and, if ranks are tethered, the supervisor. Only its tether finds a rank that has lost its environment.
 func (w *watcher) endHungNode() {
-	if w.front > 0 {
-		_ = unix.Kill(int(w.front), unix.SIGKILL) // it may just have ended
+	if w.mountProcess > 0 {
+		_ = unix.Kill(int(w.mountProcess), unix.SIGKILL) // it may just have ended
 	}
 	if w.anchor.HasTethers() && unix.Kill(int(w.anchor.Supervisor()), unix.SIGKILL) == nil {
 		for range blockedTicks { // the freezer of cgroup v1 holds the signal back
@@ -336,7 +336,7 @@ func (w *watcher) accept() {
 	}
 }
 
-// tick is called after so many ticks, and so much too late. It reports whether the front
+// tick is called after so many ticks, and so much too late. It reports whether the mount process
 // is dead or hangs, though it waits for neither a core nor a disk, and ranks can run.
 func (w *watcher) tick(ticks int, overslept time.Duration) (hung bool) {
 	if w.inPlace && w.namespace == nil {
@@ -344,16 +344,16 @@ func (w *watcher) tick(ticks int, overslept time.Duration) (hung bool) {
 	}
 	_ = w.abort.Close() // it is usually nil
 	w.abort = nil
-	// After a suspension the front may be resumed last, and has yet to move its deadlines.
+	// After a suspension the mount process may be resumed last, and has yet to move its deadlines.
 	if w.excused -= ticks; overslept > (lateTicks-1)*watcherTick {
 		w.silent, w.excused = 0, silentTicks
 	}
-	last, before := w.front, w.cpuTime
-	w.ticked, w.front = time.Now(), w.anchor.Front()
-	if w.silent, w.cpuTime = w.silent+ticks, w.front.CPUTime(); w.front > 0 && w.cpuTime != before {
+	last, before := w.mountProcess, w.cpuTime
+	w.ticked, w.mountProcess = time.Now(), w.anchor.MountProcess()
+	if w.silent, w.cpuTime = w.silent+ticks, w.mountProcess.CPUTime(); w.mountProcess > 0 && w.cpuTime != before {
 		w.silent = ticks - 1
 	}
-	if w.late++; proc.Pending(w.alarm) || w.excused > 0 || w.front != last {
+	if w.late++; proc.Pending(w.alarm) || w.excused > 0 || w.mountProcess != last {
 		w.late = 0
 	}
 	if w.silent < suspectTicks && w.late == 0 {
@@ -361,16 +361,16 @@ func (w *watcher) tick(ticks int, overslept time.Duration) (hung bool) {
 	}
 	if w.ranksAreHeld() {
 		w.silent, w.late, w.excused = 0, 0, silentTicks
-	} else if w.front.Runnable() || w.front.Blocked() && !w.canAbortFrozenFront() {
+	} else if w.mountProcess.Runnable() || w.mountProcess.Blocked() && !w.canAbortFrozenMountProcess() {
 		w.silent, w.late = min(w.silent, suspectTicks), 0
 	}
 	return w.silent >= silentTicks || w.late >= lateTicks
 }
 
-// canAbortFrozenFront is for the freezer of cgroup v1, whose processes look as if they waited for a disk.
-func (w *watcher) canAbortFrozenFront() bool {
-	if w.front.Frozen() {
-		w.abort = mount.OpenAbort(w.dir.Mount()) // with none, to kill the front would end no call
+// canAbortFrozenMountProcess is for the freezer of cgroup v1, whose processes look as if they waited for a disk.
+func (w *watcher) canAbortFrozenMountProcess() bool {
+	if w.mountProcess.Frozen() {
+		w.abort = fuse.OpenAbort(w.dir.Mount()) // with none, to kill the mount process would end no call
 	}
 	return w.abort != nil
 }

@@ -2,13 +2,13 @@ package topology
 
 import "slices"
 
-// A heap is one stripe's tree over the members 0 to size-1, which are machines
+// A heap is one distribution tree over the members 0 to size-1, which are machines
 // or one machine's nodes. Positions fill the tree level by level, so the first
 // few have fanOut children, the next has what is left over, and the rest none.
 //
 // Member 0 is where the job's first root runs. It takes the last position, as
 // a leaf, since its link is busy feeding the heads. The others are rotated by
-// shift, so that each has fanOut children in at most one stripe. Those that have
+// shift, so that each has fanOut children in at most one tree. Those that have
 // so many in none take turns to serve the leftovers.
 type heap struct {
 	size, fanOut, shift int
@@ -16,17 +16,17 @@ type heap struct {
 	partial, turn int
 }
 
-func newHeap(size, fanOut int, s Stripe, stripes int) heap {
+func newHeap(size, fanOut int, s Tree, trees int) heap {
 	full := (size - 1) / fanOut
 	h := heap{size: size, fanOut: fanOut, shift: int(s) * full}
-	if idle := size - 1 - stripes*full; idle > 0 {
-		h.partial, h.turn = full, stripes*full+int(s)%idle-h.shift
+	if idle := size - 1 - trees*full; idle > 0 {
+		h.partial, h.turn = full, trees*full+int(s)%idle-h.shift
 	}
 	return h
 }
 
 // evenFanOut returns the widest fan-out, up to most, at which no member has more
-// children than that in all of as many stripes together. With every link full,
+// children than that in all of as many trees together. With every link full,
 // one that sent more than it received would hold up all the others.
 func evenFanOut(size, most int) int {
 	for fanOut := min(most, size-1); fanOut > 1; fanOut-- {

@@ -9,23 +9,23 @@ import (
 
 // These many nodes may be asked to keep an item.
 const (
-	nearKeepers = 6
-	farKeepers  = 3
+	nearReplicas = 6
+	farReplicas  = 3
 )
 
-// Keepers returns the nodes that may keep an item, best first. They are next to
-// each other on the ring, so a keeper shares items with only a few others. The
+// Replicas returns the nodes that may keep an item, best first. They are next to
+// each other on the ring, so a replica shares items with only a few others. The
 // last few are across the ring, for when that whole stretch is lost or cut off.
-func (t *Topology) Keepers(id item.ID) []Node {
+func (t *Topology) Replicas(id item.ID) []Node {
 	size := len(t.ring)
-	first, near := t.firstKeeper(id), min(nearKeepers, size)
-	return append(t.walkRing(first, near), t.walkRing(first+max(size/2, near), min(farKeepers, size-near))...)
+	first, near := t.firstReplica(id), min(nearReplicas, size)
+	return append(t.walkRing(first, near), t.walkRing(first+max(size/2, near), min(farReplicas, size-near))...)
 }
 
-// firstKeeper returns a position on the ring. A file's chunks go round it in laps, so
+// firstReplica returns a position on the ring. A file's chunks go round it in laps, so
 // every node keeps an equal share. Each lap starts somewhere else, or ranks whose shards
-// are a whole number of laps apart would all turn to one keeper at once.
-func (t *Topology) firstKeeper(id item.ID) int {
+// are a whole number of laps apart would all turn to one replica at once.
+func (t *Topology) firstReplica(id item.ID) int {
 	const golden = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio, as in Fibonacci hashing
 	size, place := uint64(len(t.ring)), uint64(id.Place())
 	start, _ := bits.Mul64(place/size*golden, size)
@@ -43,11 +43,11 @@ func (t *Topology) walkRing(from, count int) []Node {
 // fullMesh is the largest job in which every node may have a link to every other.
 const fullMesh = 300
 
-// Proxy returns the node that asks an item's keepers on behalf of n, or None if n asks
+// Proxy returns the node that asks an item's replicas on behalf of n, or None if n asks
 // them itself.
 //
 // The ring of a large job is cut into rows, about as many as each is long. The proxy is in
-// the first keeper's row, and in n's column. So two hops reach any keeper, and a node has
+// the first replica's row, and in n's column. So two hops reach any replica, and a node has
 // links only along its row and its column: about 200 in a job of 9,600. A proxy needs no
 // proxy itself, so requests cannot go round in a circle.
 func (t *Topology) Proxy(n Node, id item.ID) Node {
@@ -61,7 +61,7 @@ func (t *Topology) Proxy(n Node, id item.ID) Node {
 func (t *Topology) Across(n Node, id item.ID) Node {
 	size := len(t.ring)
 	length := int(math.Ceil(math.Sqrt(float64(size))))
-	at, row := int(t.places[n].ring), t.firstKeeper(id)/length*length
+	at, row := int(t.places[n].ring), t.firstReplica(id)/length*length
 	if at/length*length == row {
 		return None
 	}

@@ -20,11 +20,11 @@ func hosts(machines, each int) []string {
 	return names
 }
 
-func TestEveryStripeIsOneTreeOverAllNodes(t *testing.T) {
+func TestEveryTreeIsOneTreeOverAllNodes(t *testing.T) {
 	for _, shape := range [][2]int{{1, 1}, {1, 2}, {2, 1}, {3, 1}, {1, 16}, {9, 1}, {10, 3}, {2, 40}, {65, 1}, {14, 5}, {63, 11}, {240, 40}} {
 		for _, fanOut := range []int{1, 2, 8} {
 			top := New(hosts(shape[0], shape[1]), fanOut, 8, item.Salt{})
-			for s := range Stripe(top.Stripes()) {
+			for s := range Tree(top.Trees()) {
 				reached := []Node{top.Head(s)}
 				require.Equal(t, None, top.Parent(top.Head(s), s))
 				for i := 0; i < len(reached); i++ {
@@ -47,14 +47,14 @@ func TestANodeForwardsNoMoreThanItReceives(t *testing.T) {
 	}
 	for _, machines := range sizes {
 		top := New(hosts(machines, 1), 8, 8, item.Salt{})
-		require.GreaterOrEqual(t, top.Stripes(), min(machines-1, 4))
+		require.GreaterOrEqual(t, top.Trees(), min(machines-1, 4))
 		for n := range Node(machines) {
 			children := 0
-			for s := range Stripe(top.Stripes()) {
+			for s := range Tree(top.Trees()) {
 				// Node 0 is the root, and so asks no parent.
 				children += len(slices.DeleteFunc(top.Children(n, s), func(c Node) bool { return c == 0 }))
 			}
-			require.LessOrEqual(t, children, top.Stripes(), "node %d of %d", n, machines)
+			require.LessOrEqual(t, children, top.Trees(), "node %d of %d", n, machines)
 			require.True(t, n != 0 || children == 0, "the first root has children among %d", machines)
 		}
 	}
@@ -63,7 +63,7 @@ func TestANodeForwardsNoMoreThanItReceives(t *testing.T) {
 func TestAnItemEntersEachMachineOnce(t *testing.T) {
 	names := hosts(24, 40)
 	top := New(names, 8, 8, item.Salt{})
-	for s := range Stripe(top.Stripes()) {
+	for s := range Tree(top.Trees()) {
 		crossings := 0
 		for n := range Node(top.Nodes()) {
 			if p := top.Parent(n, s); p == None || names[p] != names[n] {
@@ -74,20 +74,20 @@ func TestAnItemEntersEachMachineOnce(t *testing.T) {
 	}
 }
 
-func TestKeepersAreOnDifferentMachines(t *testing.T) {
+func TestReplicasAreOnDifferentMachines(t *testing.T) {
 	names := hosts(24, 40)
 	top := New(names, 8, 8, item.Salt{})
 	for i := range uint32(500) {
-		keepers := top.Keepers(top.ID(item.ChunkOf("/f", i)))
-		require.NotEqual(t, names[keepers[0]], names[keepers[1]])
+		replicas := top.Replicas(top.ID(item.ChunkOf("/f", i)))
+		require.NotEqual(t, names[replicas[0]], names[replicas[1]])
 	}
 }
 
-// recovery is the shape that one stripe takes when each node uses the first of
+// recovery is the shape that one tree takes when each node uses the first of
 // its parents that it believes to be up, as a running node does.
 type recovery struct{ moved, mostAdopted, atRoot, depth int }
 
-func recoverFrom(t *testing.T, top *Topology, s Stripe, down func(asker, n Node) bool) (r recovery) {
+func recoverFrom(t *testing.T, top *Topology, s Tree, down func(asker, n Node) bool) (r recovery) {
 	parent, adopted := make([]Node, top.Nodes()), map[Node]int{}
 	for n := range Node(top.Nodes()) {
 		parents := top.Parents(n, s)
@@ -136,7 +136,7 @@ func TestMassFailuresAt9600NodesLeaveNoCycleNoRushAndNoOverload(t *testing.T) {
 		top := New(hosts(9600/each, each), 8, 8, item.Salt{})
 		for seed := range uint64(12) {
 			random := rand.New(rand.NewPCG(seed, uint64(each)))
-			s := Stripe(random.IntN(top.Stripes()))
+			s := Tree(random.IntN(top.Trees()))
 			lost := make([]bool, top.Nodes())
 			switch seed % 3 {
 			case 0: // a tenth of the nodes
@@ -165,7 +165,7 @@ func TestMassFailuresAt9600NodesLeaveNoCycleNoRushAndNoOverload(t *testing.T) {
 	}
 }
 
-func TestEachHalfOfTheHostListHasAKeeperOfEveryItem(t *testing.T) {
+func TestEachHalfOfTheHostListHasAReplicaOfEveryItem(t *testing.T) {
 	for _, nodes := range []int{2, 7, 12, 33, 9600} {
 		names := make([]string, nodes)
 		for n := range names {
@@ -173,10 +173,10 @@ func TestEachHalfOfTheHostListHasAKeeperOfEveryItem(t *testing.T) {
 		}
 		top := New(names, 8, 8, item.Salt{})
 		for i := range uint32(200) {
-			keepers := top.Keepers(top.ID(item.ChunkOf("/f", i)))
-			require.Less(t, int(slices.Min(keepers)), nodes/2)
-			require.GreaterOrEqual(t, int(slices.Max(keepers)), nodes/2)
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(keepers))), len(keepers))
+			replicas := top.Replicas(top.ID(item.ChunkOf("/f", i)))
+			require.Less(t, int(slices.Min(replicas)), nodes/2)
+			require.GreaterOrEqual(t, int(slices.Max(replicas)), nodes/2)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas))), len(replicas))
 		}
 	}
 }

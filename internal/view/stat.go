@@ -42,7 +42,7 @@ var ErrLate = errors.New("the item is late")
 func (n *liveNode) getEntry(ctx context.Context) (err error) {
 	t := n.tree
 	if t.unread.tooMuch() && t.listings.mayBeFile(n.parent, n.name) {
-		// Names in a directory are proved against its entry, so no stat can stand for that.
+		// Names in a directory are validated against its entry, so no stat can stand for that.
 		if n.entry, err = n.stat(ctx); err != nil || !n.entry.IsDir() {
 			n.statOnly = true
 			return err

@@ -10,6 +10,6 @@ Case: `check4-shim-path-dead-mount`. Section: 7. Status: fixed.
 
 **Fix.** [That directory](check4-rank-shim-spoils-submit.md) is now outside the mount.
 
-**Test.** `TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsFrontHasDied`, seen to fail.
+**Test.** `TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsMountProcessHasDied`, seen to fail.
 
 **Tried and wrong.** Nothing else was tried.

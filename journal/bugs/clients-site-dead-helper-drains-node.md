@@ -9,4 +9,4 @@ Case: `clients-site-dead-helper-drains-node`. Group: `later`. Status: fixed.
 
 **Fix.** They are also known by the sessions of the caller's ancestors, the last of which is the listener. The case is a race that showed in 2 of 3 runs; the test failed 4 times of 4 without the fix, once agents no longer left by themselves.
 
-**Test.** `TestHolderLeavesNothingAndKeepsOthersOut`. The case was right 5 times of 5.
+**Test.** `TestHelperLeavesNothingAndKeepsOthersOut`. The case was right 5 times of 5.

@@ -10,6 +10,6 @@ Case: `core2-dead-disk-still-counted`. Section: 10. Status: fixed.
 **Fix.** Once a kept copy is found damaged or unreadable, the node is distrusted, as one that keeps rebooting is. It hands its copies on, and keeps only what no other has room for.
 That lasts as long as its cache process, so one passing read error costs some copying.
 
-**Test.** `TestAKeeperThatHasLostACopyHasItMadeAgainElsewhere`, seen to fail without the fix. `TestADiskThatFailsOrLiesGivesMissesAndIsUsedAgain` checks that a read error counts.
+**Test.** `TestAReplicaThatHasLostACopyHasItMadeAgainElsewhere`, seen to fail without the fix. `TestADiskThatFailsOrLiesGivesMissesAndIsUsedAgain` checks that a read error counts.
 
 **Tried and wrong.** I first planned to read the whole disk after an error, and drop what failed. In a short outage that would have thrown away good copies, some of them the last.

@@ -15,8 +15,8 @@ was forced out by another's first, nobody was told.
 **Tried and wrong.** With the first half alone the default setting passed, and `--max-fetches 1` still lost 4 files of 32.
 
 **It came back.** The case then failed at 3ed7996. The lead was that a node which takes an item last does not see the keepers before it decline. That was real, and now every item that is newly short is
-placed again after 22 s (`TestItemsThatOnlyTheirLastKeeperTookGetTheirSecondCopies`, seen to fail). But the case still failed in 8 runs of 10.
+placed again after 22 s (`TestItemsThatOnlyTheirLastReplicaTookGetTheirSecondCopies`, seen to fail). But the case still failed in 8 runs of 10.
 
 **The other cause.** A log of placements showed first copies leaving the root while other keepers had room. Those keepers had said that they were busy, which counted as being full, so the next round forced room.
 The root is never busy, since its own copies cross no link, so it was the one to force out another item. A round in which busy keepers take the copy now comes before the one that forces
-(`TestNoFirstCopyGivesWayWhileKeepersThatAreBusyHaveRoom`, seen to fail). The case then passed five times of five.
+(`TestNoFirstCopyGivesWayWhileReplicasThatAreBusyHaveRoom`, seen to fail). The case then passed five times of five.

@@ -9,6 +9,6 @@ Case: `front-cannot-be-replaced`. Group: `deadline`. Status: fixed.
 
 **Fix.** The first front records every item that it reads before it serves, in `job/legacy`. A later one starts from that record, and does not ask again whether the job has opened (`front/start.go`).
 
-**Test.** `TestANewFrontStartsWithNothingFromTheCache`. The case is right 5 of 5.
+**Test.** `TestANewMountProcessStartsWithNothingFromTheCache`. The case is right 5 of 5.
 
 **Cost.** Each node keeps one more copy of the stored manifests and chunk tables of its snapshots and memories, outside the cache's size. That was not measured.

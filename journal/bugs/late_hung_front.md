@@ -9,4 +9,4 @@ Case: `late_hung_front`. Section: 10. Status: fixed.
 
 **Fix.** The front sets an alarm for its earliest deadline, which the supervisor and lifeline watch. See [errors-fail-the-job](../errors-fail-the-job.md).
 
-**Test.** `TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs`. The case fails at 4be865c, and passes from 4bc25d9, which brought the fix.
+**Test.** `TestACallThatHasWaitedLongEndsInTimeThoughTheMountProcessHangs`. The case fails at 4be865c, and passes from 4bc25d9, which brought the fix.

@@ -11,6 +11,6 @@ Case: `leads-failed-automount-lasts`. Section: 3. Status: fixed.
 **Fix.** Such a miss is a passing `EIO`. So a name that an automounter truly lacks is an error too. The exceptions are names that programs seek in every ancestor, such as
 `lib`, `pyvenv.cfg` and those with a leading dot: an error there would fail every Python job under `/home`. A failed mount of such a name still reads as missing.
 
-**Test.** `TestAutomountersWordProvesNoMissOfWhatCouldBeAMount`, seen to fail without the fix.
+**Test.** `TestAutomountersWordValidatesNoMissOfWhatCouldBeAMount`, seen to fail without the fix.
 
 **Tried and wrong.** Having another node confirm the miss was dropped on paper: while an export is away, all nodes agree.

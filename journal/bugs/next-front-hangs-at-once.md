@@ -16,4 +16,4 @@ Case: `next-front-hangs-at-once`. Section: 10. Status: fixed.
 **Cause.** `Mount.Run` cleared the alarm that the old front had set. An inherited call set it again only in `endWithCall`, about a second later. Meanwhile only the probe could see a hang, which took up to 12 s.
 
 **Fix.** The old alarm stands until every inherited call has set its own. The script's read now ends at 27.6 s. A waiting request also notes in the shared state when its call began, and the next front counts from that.
-`TestANewFrontAtOnceKeepsTheDeadlineOfACallThatHadWaitedForEarlierRequests` fails without either.
+`TestANewMountProcessAtOnceKeepsTheDeadlineOfACallThatHadWaitedForEarlierRequests` fails without either.

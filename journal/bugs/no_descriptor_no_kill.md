@@ -9,4 +9,4 @@ Case: `no_descriptor_no_kill`. Section: 8. Status: fixed.
 
 **Fix.** Ranks enrol with the front, which then knows them with no descriptor. See [errors-fail-the-job](../errors-fail-the-job.md).
 
-**Test.** `TestARankIsKilledThoughItsFrontHasNoDescriptorLeft`. The case fails at 4be865c, and passes from 4bc25d9, which brought the fix.
+**Test.** `TestARankIsKilledThoughItsMountProcessHasNoDescriptorLeft`. The case fails at 4be865c, and passes from 4bc25d9, which brought the fix.

@@ -10,4 +10,4 @@ Case: `proof2-brief-outage-becomes-missing`. Section: 3. Status: fixed.
 
 **Fix.** On storage that goes by paths, both are paid for before the first, and so it is for a listing. An outage that fits between two successive calls still passes.
 
-**Test.** `TestNoWaitForTheBudgetLiesBetweenAMissAndItsProof`, seen to fail without the fix.
+**Test.** `TestNoWaitForTheBudgetLiesBetweenAMissAndItsValidation`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Case: `proof2-failed-automount-named-share`. Section: 3. Status: fixed.
 **Fix.** They are now only `lib`, `lib64`, `HEAD`, `node_modules`, `conda-meta`, `__pycache__`, hidden names and those of configuration files, and never a name that the
 launch has found.
 
-**Test.** `TestAutomountersWordProvesNoMissOfWhatCouldBeAMount`, seen to fail without the fix.
+**Test.** `TestAutomountersWordValidatesNoMissOfWhatCouldBeAMount`, seen to fail without the fix.

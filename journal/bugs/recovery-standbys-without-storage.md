@@ -9,4 +9,4 @@ Case: `recovery-standbys-without-storage`. Section: 10. Status: fixed.
 
 **Fix.** If no standby passes, the root asks four other voters at random, again and again, from those that it sends the ledger to. That is every node of a job of up to 24, and otherwise the tree's top row of 24, which is spread over the job. If all of their mounts fail too, the root stays. An outage of storage costs up to four more checkups at a time, whatever the job's size.
 
-**Test.** `TestAnHeirIsFoundWhenBothStandbysLackTheMount` and `TestABusyLeaderTransfersToAVoterThatIsNoStandby`, seen to fail without the fix.
+**Test.** `TestASuccessorIsFoundWhenBothStandbysLackTheMount` and `TestABusyLeaderTransfersToAVoterThatIsNoStandby`, seen to fail without the fix.

@@ -9,6 +9,6 @@ Case: `review-storage-calls-exceeded`. Group: `at-scale`. Status: fixed.
 
 **Fix.** It still leaves the window then, but counts towards the limit until its fetch ends.
 
-**Test.** `TestAReadCountsTowardsTheMostCallsUntilItIsProved`. The case is right in 5 of 5 runs, with about 1.9 calls.
+**Test.** `TestAReadCountsTowardsTheMostCallsUntilItIsValidated`. The case is right in 5 of 5 runs, with about 1.9 calls.
 
 **Cost.** At most `--storage-calls` chunks are under way, where three times as many could be.

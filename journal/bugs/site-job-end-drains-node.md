@@ -11,4 +11,4 @@ Case: `site-job-end-drains-node`. Group: `harmless-site`. Status: fixed.
 
 **Cost.** If a node's whole cache is killed in mid-job during a warmer's call, the job is cancelled after 20 s, even if no rank there waits. An abort alone would give later callers an error with no verdict.
 
-**Test.** `TestKilledCallerOfADeadFrontEndsWithItsJob`, which failed without the fix. The case was right 5 times of 5, on Slurm 24.11.
+**Test.** `TestKilledCallerOfADeadMountProcessEndsWithItsJob`, which failed without the fix. The case was right 5 times of 5, on Slurm 24.11.

@@ -9,4 +9,4 @@ Case: `tools-data-snapshot-mount-not-replaced`. Group: `deadline`. Status: fixed
 
 **Fix.** That of [`front-cannot-be-replaced`](front-cannot-be-replaced.md): a new front needs nothing from the cache to get ready.
 
-**Test.** `TestANewFrontStartsWithNothingFromTheCache`. The case is right 5 of 5.
+**Test.** `TestANewMountProcessStartsWithNothingFromTheCache`. The case is right 5 of 5.

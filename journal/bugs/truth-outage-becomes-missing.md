@@ -11,6 +11,6 @@ Case: `truth-outage-becomes-missing`. Section: 3. Status: fixed.
 **Fix.** Once a stat shows that storage has lost the inode, all that the call was given is void: a miss, names, content or a link's target. The root then fetches again
 under a new grant, once storage answers. That costs one of the three fetches.
 
-**Test.** `TestMissOrListingFromAnOutageDiesWithItsProof` and `TestAFetchThatDiedWithItsProofIsMadeAgainUnderANewGrant`, seen to fail without the fix.
+**Test.** `TestMissOrListingFromAnOutageDiesWithItsValidation` and `TestAFetchThatDiedWithItsValidationIsMadeAgainUnderANewGrant`, seen to fail without the fix.
 
 Such a listing cannot last into a later launch, since a memory [holds no names](operator-memory-hides-new-file-in-union.md).

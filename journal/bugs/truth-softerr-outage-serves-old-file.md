@@ -7,4 +7,4 @@ Case: `truth-softerr-outage-serves-old-file`. Group: `stale-names`. Status: fixe
 
 **Fix.** On such a mount, a stat that took as long as `timeo` counts as a passing failure. Refusing the mount would have failed right jobs.
 
-**Test.** `TestAStatThatASoftClientMayHaveAnsweredItselfProvesNothing`, seen to fail without the fix. The case was right in 5 of 5 runs.
+**Test.** `TestAStatThatASoftClientMayHaveAnsweredItselfValidatesNothing`, seen to fail without the fix. The case was right in 5 of 5 runs.

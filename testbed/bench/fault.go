@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/client"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/topology"
 	"kestrel.example/treecache/testbed/bench/usage"
@@ -146,7 +146,7 @@ func (m *machine) candidates(ctx context.Context, jobFile []byte) status.Job {
 
 // outline returns each node's place in a job.
 func outline(spec *job.Spec, summary status.Summary) (all status.Job) {
-	for node, below := range topology.New(spec.Hosts(), spec.FanOut, spec.Stripes, spec.Key.Salt()).Descendants() {
+	for node, below := range topology.New(spec.Hosts(), spec.FanOut, spec.MostTrees, spec.Key.Salt()).Descendants() {
 		place := status.Place{Node: node, Host: spec.Nodes[node].Host}
 		n := status.Node{Node: node, Host: place.Host, Descendants: below, Up: !slices.Contains(summary.Down, place)}
 		if n.Root = summary.Root != nil && *summary.Root == place; n.Root {

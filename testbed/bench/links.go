@@ -17,7 +17,7 @@ import (
 const (
 	// floodPeers is how many others a machine sends to at once, which is a tree's fan-out.
 	floodPeers = 8
-	// rootPeers is the same for the root, which sends to every keeper.
+	// rootPeers is the same for the root, which sends to every replica.
 	rootPeers = 32
 	// floodLead is how long machines have to hear of a trial before it begins.
 	floodLead = 300 * time.Millisecond

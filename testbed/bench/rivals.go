@@ -13,7 +13,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/testbed/bench/stage"
 	"kestrel.example/treecache/testbed/bench/swarm"
 	"kestrel.example/treecache/testbed/seeded"
@@ -162,13 +162,13 @@ func (t squashTask) run() (err error) {
 			return err
 		}
 		announce("mounted")
-		return mount.Detach(t.Dir)
+		return fuse.Detach(t.Dir)
 	}
 	squashfuse, err := startChild(exec.Command("squashfuse_ll", "-f", t.Image, t.Dir), 1)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, mount.Detach(t.Dir), squashfuse.stop()) }()
+	defer func() { err = errors.Join(err, fuse.Detach(t.Dir), squashfuse.stop()) }()
 	for {
 		if mounted, err := mountinfo.Mounted(t.Dir); err != nil {
 			return err

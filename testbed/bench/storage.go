@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"path"
 
-	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
 )
@@ -39,7 +39,7 @@ type mountTask struct {
 
 func (t mountTask) run() error {
 	// A benchmark that was killed may have left a dead mount here.
-	if err := mount.Detach(t.Dir); err != nil {
+	if err := fuse.Detach(t.Dir); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(t.Dir, 0o755); err != nil {

@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"time"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/testbed/bench/usage"
 	"kestrel.example/treecache/testbed/workload"
@@ -165,7 +165,7 @@ func (m *machine) startCache(ctx context.Context, jobFile []byte) (err error) {
 		}
 		n.wrapper = []string{m.Treecache, "exec", "--dir", m.state(), "--slot", strconv.Itoa(slot), "--"}
 		// A supervisor that a fault killed leaves its mounts behind.
-		m.later(func() error { return mount.Detach(job.Dir(m.slotDir(slot)).Mount()) })
+		m.later(func() error { return fuse.Detach(job.Dir(m.slotDir(slot)).Mount()) })
 	}
 	m.later(m.supervisor.stop)
 	go m.awaitNodes(ctx)

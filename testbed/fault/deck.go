@@ -36,7 +36,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"power-loss": {3, func(p *play) error { return p.crash(record.PowerLoss, p.victims(1)) }},
 	"tenth":      {2, func(p *play) error { return p.crash(record.Crash, p.victims(tenthOf(len(p.rig.Machines)))) }},
 	"roots":      {1, (*play).killRoots},
-	"kill-front": {1, breaking(record.KillFront)},
+	"kill-front": {1, breaking(record.KillMountProcess)},
 	"pause":      {4, breaking(record.Pause)},
 	"cut":        {2, breaking(record.Cut)},
 	"cut-in":     {1, breaking(record.CutIn)},
@@ -60,7 +60,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 
 	// These are dealt only by name.
 	"kill-root-cache": {0, breakingRoot(record.KillCache)},
-	"hang-front":      {0, breaking(record.HangFront)},
+	"hang-front":      {0, breaking(record.HangMountProcess)},
 	"halves":          {0, (*play).halves},
 	"reboot-members":  {0, (*play).rebootMembers},
 	"reboot-one":      {0, (*play).rebootOne},
@@ -85,7 +85,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 var lightDeck = deck{gap: 600 * time.Millisecond, cards: map[string]card{
 	"kill-cache":     {8, breaking(record.KillCache)},
 	"stop-cache":     {4, breaking(record.StopCache)},
-	"stop-front":     {3, breaking(record.StopFront)},
+	"stop-front":     {3, breaking(record.StopMountProcess)},
 	"stop-node":      {2, breaking(record.StopNode)},
 	"stop-namespace": {1, breaking(record.StopNamespace)},
 	"slow-link":      {3, breaking(record.SlowLink)},

@@ -38,15 +38,15 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return signal(rig.CacheProcess, unix.SIGSTOP)
 	case record.StarveCache:
 		return m.Starve(rig.CacheProcess), nil
-	case record.KillFront:
-		return signal(rig.FrontProcess, unix.SIGKILL)
-	case record.StopFront:
-		return signal(rig.FrontProcess, unix.SIGSTOP)
-	case record.HangFront:
-		return nil, m.Hang(rig.FrontProcess)
+	case record.KillMountProcess:
+		return signal(rig.MountProcess, unix.SIGKILL)
+	case record.StopMountProcess:
+		return signal(rig.MountProcess, unix.SIGSTOP)
+	case record.HangMountProcess:
+		return nil, m.Hang(rig.MountProcess)
 	case record.StopNode:
 		m.Signal(rig.Supervisor, unix.SIGSTOP)
-		return signal(rig.FrontProcess, unix.SIGSTOP)
+		return signal(rig.MountProcess, unix.SIGSTOP)
 	case record.KillNamespace:
 		return signal(rig.NamespaceProcess, unix.SIGKILL)
 	case record.StopNamespace:

@@ -53,8 +53,8 @@ func Scenarios() map[string]Job {
 		"struck-shards":   struckShards(),
 		"wipe":            held("wipe", rig.Tmpfs),
 		"hang-front":      crowded(held("hang-front", rig.Tmpfs)),
-		"kill-fronts":     killedFronts(),
-		"saved-fronts":    savedInPlace(killedFronts()),
+		"kill-fronts":     killedMountProcesses(),
+		"saved-fronts":    savedInPlace(killedMountProcesses()),
 		"stop-node":       held("stop-node", rig.Tmpfs),
 		"storage-fail":    crowded(held("storage-fail", rig.Tmpfs)),
 		"storage-stall":   crowded(held("storage-stall", rig.Tmpfs)),
@@ -117,8 +117,8 @@ func held(fault string, disk rig.Disk) Job {
 	}
 }
 
-// killedFronts kills one every two seconds, under busy ranks.
-func killedFronts() Job {
+// killedMountProcesses kills one every two seconds, under busy ranks.
+func killedMountProcesses() Job {
 	j := held("", rig.Tmpfs)
 	j.Only, j.Rank.Threads, j.Rank.Rest = []string{"kill-front"}, 8, 10*time.Millisecond
 	return j
@@ -172,7 +172,7 @@ func movingCut() Job {
 	return j
 }
 
-// struckShards has ranks read a named input in shards, for half a minute, while its keepers fail.
+// struckShards has ranks read a named input in shards, for half a minute, while its replicas fail.
 func struckShards() Job {
 	j := reading(probe.Records, 12, 64*mib, world.Spec{Seconds: 30, Bytes: mib, OneInput: 300 * mib})
 	j.Overfull, j.Only = false, []string{"crash", "pause", "cut", "slow-link", "kill-cache"}

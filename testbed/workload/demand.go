@@ -18,10 +18,10 @@ const softwareShrinks = 3
 // A Demand is the least that a job must take from storage and its links.
 type Demand struct {
 	// Ops counts a lookup for each name used, a listing of each directory used, a
-	// read for each MiB, and the stat that proves each file unchanged.
+	// read for each MiB, and the stat that validates each file unchanged.
 	Ops int64
 	// Packed counts the reads that bring the same from a snapshot or an archive, and
-	// Remembered adds a proof of each name. Input is not remembered.
+	// Remembered adds a validation of each name. Input is not remembered.
 	Packed, Remembered int64
 	// Bytes is what the job reads, counted once, and Sent the same with software compressed.
 	Bytes, Sent int64

@@ -142,7 +142,7 @@ func TestMixedRanksShareAFewFilesAndDifferInTheRest(t *testing.T) {
 	assert.Less(t, readers[len(readers)/2], ranks/8)
 }
 
-func TestDemandCountsALookupReadsAndAProofForEachFile(t *testing.T) {
+func TestDemandCountsALookupReadsAndAValidationForEachFile(t *testing.T) {
 	spec, err := New(Input, Options{Size: "small", Files: 1, Bytes: 5<<20 + 1, Epochs: 1})
 	require.NoError(t, err)
 	demand, err := spec.Demand(25, 4)

@@ -20,8 +20,8 @@ import (
 
 	"kestrel.example/treecache/internal/image/acl"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 )
 
 // Items is a node's cache with the job's memory in front of it. Of a remembered file it
-// asks the cache only for a proof, or else for attributes, and decodes the content itself. It gives the
+// asks the cache only for a validation, or else for attributes, and decodes the content itself. It gives the
 // answers that the cache would, so a node that cannot open the memory agrees with the rest.
 type Items struct {
 	cache view.Items
@@ -21,7 +21,7 @@ type Items struct {
 	// open returns once there has been an attempt to set opened, which is empty until then.
 	open   func()
 	opened atomic.Pointer[Memory]
-	// These are set by Expect. accepted marks the runs whose proofs have come.
+	// These are set by Expect. accepted marks the runs whose validations have come.
 	runs     Runs
 	accepted []atomic.Bool
 }
@@ -62,58 +62,58 @@ func (m *Items) memory(path string) Memory {
 	return *m.opened.Load()
 }
 
-// proved returns the records of path that its attributes have shown to be current.
-func (m *Items) proved(path string) []Record {
-	return slices.DeleteFunc(m.memory(path).Find(path), func(r Record) bool { return !r.segment.proved[r.number].Load() })
+// validated returns the records of path that its attributes have shown to be current.
+func (m *Items) validated(path string) []Record {
+	return slices.DeleteFunc(m.memory(path).Find(path), func(r Record) bool { return !r.segment.validated[r.number].Load() })
 }
 
-// Expect is told the paths that ranks will probably use, in order. From then on the node takes each proof as
+// Expect is told the paths that ranks will probably use, in order. From then on the node takes each validation as
 // the root makes it, so that ranks which go in another order need an item only for what they come to first.
 func (m *Items) Expect(ctx context.Context, paths []string) {
 	m.runs = m.opened.Load().Runs(m.spec, paths)
 	m.accepted = make([]atomic.Bool, m.runs.Len())
 	go func() {
 		for number := range m.runs.Len() {
-			m.awaitProof(item.WithUrgency(ctx, item.Idle), number)
+			m.awaitValidation(item.WithUrgency(ctx, item.Idle), number)
 		}
 	}()
 }
 
-// Prove waits for the proofs of some of the paths that Expect was given.
-func (m *Items) Prove(ctx context.Context, first, count int) {
-	var proofs sync.WaitGroup
+// Validate waits for the validations of some of the paths that Expect was given.
+func (m *Items) Validate(ctx context.Context, first, count int) {
+	var validations sync.WaitGroup
 	for number := first / runLength; number*runLength < first+count; number++ {
-		proofs.Go(func() { m.awaitProof(ctx, number) })
+		validations.Go(func() { m.awaitValidation(ctx, number) })
 	}
-	proofs.Wait()
+	validations.Wait()
 }
 
-func (m *Items) awaitProof(ctx context.Context, number int) {
+func (m *Items) awaitValidation(ctx context.Context, number int) {
 	if m.accepted[number].Load() {
 		return
 	}
 	if run := m.runs.Run(number); len(run.Questions) > 0 {
-		proof, err := m.cache.Whole(ctx, run.Key)
+		validation, err := m.cache.Whole(ctx, run.Key)
 		if err != nil {
 			return // each name is then asked for alone
 		}
-		run.accept(proof)
+		run.accept(validation)
 	}
 	m.accepted[number].Store(true)
 }
 
-// Whole returns an item of the cache. A file's attributes prove its records on the way.
+// Whole returns an item of the cache. A file's attributes validate its records on the way.
 func (m *Items) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 	if key.Kind != item.KindStat {
 		return m.cache.Whole(ctx, key)
 	}
-	if e, ok := attributes(m.proved(key.Path)); ok {
+	if e, ok := attributes(m.validated(key.Path)); ok {
 		return item.Answer{Meta: e.Append(nil)}, nil
 	}
 	answer, err := m.cache.Whole(ctx, key)
 	if err == nil {
 		e, _ := answer.Entry() // no record matches a refusal
-		m.memory(key.Path).Find(key.Path).Prove(e)
+		m.memory(key.Path).Find(key.Path).Validate(e)
 	}
 	return answer, err
 }
@@ -128,7 +128,7 @@ func attributes(current []Record) (_ item.Entry, known bool) {
 
 // Entry returns the attributes that live storage has for path.
 func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
-	current := m.proved(path)
+	current := m.validated(path)
 	e, known := attributes(current)
 	if !known {
 		if !m.memory(path).Find(path).HasFile() {
@@ -141,7 +141,7 @@ func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 		if e, err = answer.Entry(); err != nil {
 			return item.Entry{}, err
 		}
-		current = m.proved(path)
+		current = m.validated(path)
 	}
 	if len(current) == 0 {
 		return m.cache.Entry(ctx, path)
@@ -152,7 +152,7 @@ func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 
 // ReadAt reads from the memory what it holds, and else, or if that fails, from the cache.
 func (m *Items) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
-	current := m.proved(key.Path)
+	current := m.validated(key.Path)
 	if s, ok := locate(current, key); ok {
 		// A caller who has no time left may have asked only for what is at hand.
 		if err := m.read(ctx, s, p, off); err == nil || ctx.Err() != nil {
@@ -188,7 +188,7 @@ func (m *Items) read(ctx context.Context, s span, p []byte, off int) error {
 
 // Prefetch starts to get what it will take to read key.
 func (m *Items) Prefetch(key item.Key) {
-	keys, current := []item.Key{key}, m.proved(key.Path)
+	keys, current := []item.Key{key}, m.validated(key.Path)
 	if s, ok := locate(current, key); ok {
 		keys = s.chunks()
 	} else if key.Kind == item.KindEntry {

@@ -45,9 +45,9 @@ type Segment struct {
 	File string
 	// Whole says that it is a centre's, and so has all of its tree, whatever was used.
 	Whole bool
-	// proved marks the records that live storage has matched, and used adds up their content.
-	proved []atomic.Bool
-	used   atomic.Int64
+	// validated marks the records that live storage has matched, and used adds up their content.
+	validated []atomic.Bool
+	used      atomic.Int64
 	// exact marks those of them that have every attribute as storage does.
 	exact []atomic.Bool
 	// dirs holds the record number of each directory that has been walked to.
@@ -100,7 +100,7 @@ func openSegment(ctx context.Context, live view.Node, file string, whole bool) (
 		return nil, err
 	}
 	records := s.Manifest().Records()
-	return &Segment{Snapshot: s, File: file, Whole: whole, proved: make([]atomic.Bool, records), exact: make([]atomic.Bool, records)}, nil
+	return &Segment{Snapshot: s, File: file, Whole: whole, validated: make([]atomic.Bool, records), exact: make([]atomic.Bool, records)}, nil
 }
 
 // ownFile finds a regular file, unless anyone but the user could have written it.
@@ -149,7 +149,7 @@ func (m Memory) SavedOrder(dirs []string) (order []item.Key) {
 	return order
 }
 
-// Used returns the files of the segments whose content belongs mostly to the records proved so far.
+// Used returns the files of the segments whose content belongs mostly to the records validated so far.
 func (m Memory) Used() (files []string) {
 	for _, s := range m {
 		if 2*s.used.Load() >= s.Manifest().StreamLength() {
@@ -205,11 +205,11 @@ func (all Records) HasFile() bool { return slices.ContainsFunc(all, isFile) }
 
 func isFile(r Record) bool { return r.Entry.IsFile() }
 
-// Prove returns those that are current, given the path's entry on live storage. It uses all up.
-func (all Records) Prove(live item.Entry) Records {
+// Validate returns those that are current, given the path's entry on live storage. It uses all up.
+func (all Records) Validate(live item.Entry) Records {
 	current := slices.DeleteFunc(all, func(r Record) bool { return !r.segment.Holds(r.Record, live) })
 	for _, r := range current {
-		if !r.segment.proved[r.number].Swap(true) {
+		if !r.segment.validated[r.number].Swap(true) {
 			r.segment.used.Add(min(int64(len(r.Chunks()))*item.ChunkSize, r.Entry.Size))
 		}
 	}

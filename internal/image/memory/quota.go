@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
 // ProbedFile returns the file that spares later launches of m's program the probe. A launch that has more to store removes it.

@@ -53,7 +53,7 @@ func (old *previous) isCurrent(ctx context.Context, src *source, readers audienc
 }
 
 // inTurns returns those of leaves that the previous snapshot has, with many directories taking turns. Some clients
-// prove only one name of a directory at a time. The largest begin first, so that none is left to end alone.
+// validate only one name of a directory at a time. The largest begin first, so that none is left to end alone.
 func inTurns(leaves []*node) (order []*node) {
 	var dirs [][]*node
 	places := map[*node]int{}

@@ -13,7 +13,7 @@ const worthSeeking = 8 * item.ChunkSize
 
 // findHoles divides the file e at name into runs of whole chunks: holes, and
 // runs that have to be read. The last chunk is always to be read, because that
-// read's proof covers what was learnt here.
+// read's validation covers what was learnt here.
 func findHoles(name string, e item.Entry) []format.Extent {
 	all := format.Extent{End: e.Size}
 	if e.Size-e.Blocks*512 < worthSeeking {

@@ -3,7 +3,7 @@
 //
 // A save lists the whole tree first, which fixes the order of its files. It
 // then reads them in that order, many at once, and packs each as it arrives.
-// Package storage proves everything unchanged since one instant.
+// Package storage validates everything unchanged since one instant.
 package save
 
 import (
@@ -172,7 +172,7 @@ func locate(dir, out string) (string, string, error) {
 	return dir, out, cmp.Or(checkProvable(dir), checkProvable(out), checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
 }
 
-// checkProvable refuses a real path on storage that hides changes. A save could prove nothing there, and no job would read a snapshot there.
+// checkProvable refuses a real path on storage that hides changes. A save could validate nothing there, and no job would read a snapshot there.
 func checkProvable(name string) error {
 	mounts, err := storage.ReadMounts()
 	if err != nil {

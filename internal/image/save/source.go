@@ -143,7 +143,7 @@ func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error)
 	}
 	// If the snapshot is saved beside the tree, its draft has just changed their parent. A lookup
 	// there is then trusted only once the client's cache of names has expired. A row of the
-	// parent's listing proves the name without that wait.
+	// parent's listing validates the name without that wait.
 	if name == s.dir && name != "/" && !req.Parent.ByName {
 		names, _ := s.Listing(ctx, path.Dir(name), req.Parent)
 		if row, ok := names.Find(path.Base(name)); ok {

@@ -13,8 +13,8 @@ import (
 	"kestrel.example/treecache/internal/storage"
 )
 
-// On storage that goes by paths, an answer is proved only by looks at the directories above it. Nothing that a source
-// has read is used before the end, so its entries and listings are taken at once, and a later round of looks proves them all.
+// On storage that goes by paths, an answer is validated only by looks at the directories above it. Nothing that a source
+// has read is used before the end, so its entries and listings are taken at once, and a later round of looks validates them all.
 
 // roundEvery is the pause between rounds. One at the end would do, but for a directory that is swapped and then gains a name, which hides the swap.
 const roundEvery = time.Second
@@ -45,7 +45,7 @@ func (s *source) watchWays(ctx context.Context) {
 	}
 }
 
-// checkWays proves all answers so far. It must succeed before any is used. Once it has failed, it always does.
+// checkWays validates all answers so far. It must succeed before any is used. Once it has failed, it always does.
 func (s *source) checkWays(ctx context.Context) error {
 	u := &s.unchecked
 	u.checking.Lock()

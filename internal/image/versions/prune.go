@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/image/format"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // abandonedAfter is how long a draft must go untouched to be taken for the

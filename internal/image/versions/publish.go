@@ -16,7 +16,7 @@ import (
 
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/format"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 var (

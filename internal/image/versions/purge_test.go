@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 func TestNoStrangerMayHaveMadeTheWayToASnapshot(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"syscall"
 
-	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/storage"
-	"kestrel.example/treecache/internal/symlinks"
+	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
 // Resolve returns the path, absolute and free of symlinks, of the version that file leads to. It

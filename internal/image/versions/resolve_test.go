@@ -38,7 +38,7 @@ func TestALinkThatIsBeingReplacedIsFoundWhicheverLookFails(t *testing.T) {
 	root.AddChild("snap", root.NewPersistentInode(t.Context(), link, fs.StableAttr{Mode: syscall.S_IFLNK}), false)
 
 	asked := job.Spec{
-		Snapshots: []string{top + "/snap"}, Nodes: make([]job.Address, 1), FanOut: job.DefaultFanOut, Stripes: job.DefaultStripes,
+		Snapshots: []string{top + "/snap"}, Nodes: make([]job.Address, 1), FanOut: job.DefaultFanOut, MostTrees: job.DefaultTrees,
 		StorageCalls: job.DefaultStorageCalls, MaxFetches: job.DefaultMaxFetches, Skew: job.DefaultSkew, Deadline: job.DefaultDeadline,
 	}
 	for look := int64(1); link.failsIn.Load() <= 0; look++ {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // giveAway makes name look as if another user had made it.

@@ -29,7 +29,7 @@ import (
 
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/format"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const stampLayout = "20060102T150405.000000Z"

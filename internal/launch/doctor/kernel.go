@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"kestrel.example/treecache/internal/front/mount"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const chooseTmpDir = "choose a directory of each node's own, such as /tmp or /dev/shm, with --tmp-dir"
@@ -27,10 +27,10 @@ func checkFUSE(tmpDir string) Finding {
 		return t.Fail(fmt.Errorf("no place for a trial mount: %w", err), chooseTmpDir)
 	}
 	defer os.Remove(dir)
-	switch err := mount.Try(dir); {
-	case errors.Is(err, mount.ErrMountPoint):
+	switch err := fuse.Try(dir); {
+	case errors.Is(err, fuse.ErrMountPoint):
 		return t.Fail(err, chooseTmpDir)
-	case errors.Is(err, mount.ErrOldKernel):
+	case errors.Is(err, fuse.ErrOldKernel):
 		return t.Fail(err, "ask staff for a newer kernel")
 	case errors.Is(err, os.ErrPermission):
 		return t.Fail(err, "ask staff to let your jobs make FUSE mounts")

@@ -6,8 +6,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/fstype"
 )
 
 // programRoom holds a node's copy of this program.

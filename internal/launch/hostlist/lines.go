@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/treecache/internal/textfile"
+	"kestrel.example/treecache/internal/sys/textfile"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/peer/transport/lobby"
+	"kestrel.example/treecache/internal/cache/transport/preauth"
 )
 
 // What can be asked for.
@@ -69,7 +69,7 @@ func New(host, pass, program string, networks []Network, sources []string) *Rela
 
 // Serve answers other hosts until l is closed.
 func (r *Relay) Serve(l net.Listener) {
-	lobby.Serve(l, func(conn net.Conn, proved func()) {
+	preauth.Serve(l, func(conn net.Conn, proved func()) {
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(transferTime))
 		line, _ := bufio.NewReaderSize(conn, maxRequest).ReadSlice('\n') // what is cut short names nothing

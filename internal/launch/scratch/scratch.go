@@ -17,12 +17,12 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mounttable"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/mounttable"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const (
@@ -132,7 +132,7 @@ func (c *Claim) Remove() error {
 		return err
 	}
 	for _, m := range mounts {
-		if err := mount.Detach(m.Mountpoint); err != nil {
+		if err := fuse.Detach(m.Mountpoint); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // SiteSocket is where a site installation's service listens. To connect is to ask for one's SiteBase.
@@ -41,7 +41,7 @@ func callSite() error {
 		return err
 	}
 	defer c.Close()
-	_ = c.SetDeadline(time.Now().Add(door.Patience)) // it fails only for a closed connection
+	_ = c.SetDeadline(time.Now().Add(rpc.Patience)) // it fails only for a closed connection
 	refusal, err := io.ReadAll(c)
 	if len(refusal) > 0 {
 		return errors.New(string(refusal))

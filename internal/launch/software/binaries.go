@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/plan/loader"
+	"kestrel.example/treecache/internal/prefetch/loader"
 )
 
 // This file reads ELF headers, whose absolute paths would lead ranks out of the prefix.

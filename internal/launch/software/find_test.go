@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/plan/loader/loadertest"
+	"kestrel.example/treecache/internal/prefetch/loader/loadertest"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -294,7 +294,7 @@ func (c layout) find(t *testing.T, top string) (*job.Spec, Found) {
 	defer files.Close()
 	spec, err := job.Plan(job.Spec{
 		Software: words(top, c.named), InPlace: words(top, c.insisted), Excluded: words(top, c.excluded),
-		Nodes: make([]job.Address, 1), FanOut: 1, Stripes: 1, MaxFetches: 1, StorageCalls: 1, Deadline: job.DefaultDeadline,
+		Nodes: make([]job.Address, 1), FanOut: 1, MostTrees: 1, MaxFetches: 1, StorageCalls: 1, Deadline: job.DefaultDeadline,
 		Snapshots: words(top, c.saved), Paths: words(top, c.input),
 	}, nil, nil, func(dir string) (string, string, error) { return dir + ".snap", dir, nil })
 	require.NoError(t, err)

@@ -8,10 +8,10 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/mounttable"
 )
 
 // A centre's cover spreads into the namespaces of the job's other launches. There it hides any bind below it, and shows another view.
@@ -21,7 +21,7 @@ func isBind(m *mountinfo.Info) bool {
 	return fstype.Of(m.FSType).Class == fstype.Own && m.Root == m.Mountpoint
 }
 func isCover(m *mountinfo.Info) bool {
-	return isBind(m) && strings.HasPrefix(m.Source, door.SourcePrefix)
+	return isBind(m) && strings.HasPrefix(m.Source, rpc.SourcePrefix)
 }
 
 func isOwnBindBelow(m *mountinfo.Info, dir string) bool {

@@ -6,7 +6,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 
-	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 func TestACoverHidesABindBelowItUnlessThatWasMadeOnTop(t *testing.T) {
@@ -14,7 +14,7 @@ func TestACoverHidesABindBelowItUnlessThatWasMadeOnTop(t *testing.T) {
 	check := func(covered string, bindsParent int) error {
 		return checkShown([]*mountinfo.Info{
 			{ID: storage, Parent: storage, Root: "/", Mountpoint: "/"},
-			{ID: cover, Parent: storage, Root: covered, Mountpoint: covered, FSType: "fuse.treecache", Source: door.SourcePrefix + "1@n1"},
+			{ID: cover, Parent: storage, Root: covered, Mountpoint: covered, FSType: "fuse.treecache", Source: rpc.SourcePrefix + "1@n1"},
 			{ID: 3, Parent: bindsParent, Root: "/a/b", Mountpoint: "/a/b", FSType: "fuse.treecache", Source: "treecache"},
 		}, "/a/b")
 	}

@@ -50,7 +50,7 @@ func Check() error {
 }
 
 // link is the symlink by which ranks find a node's namespace of some kind, or its program.
-func link(dir job.Dir, kind string) string { return filepath.Join(dir.Entrance(), kind) }
+func link(dir job.Dir, kind string) string { return filepath.Join(dir.MountHolder(), kind) }
 
 // Open returns the same file as Publish has.
 func Open(dir job.Dir) (*os.File, error) { return os.Open(link(dir, "mnt")) }

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/sys/mounttable"
 )
 
 // A mountKey is what two namespaces have in common if the same thing was mounted in each. It leaves out the

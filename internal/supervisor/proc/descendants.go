@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // SignalDescendants signals every descendant of this program that is not spared,

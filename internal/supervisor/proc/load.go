@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // An ID is that of any process.

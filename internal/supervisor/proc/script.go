@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // JobScript returns the process that a scheduler runs as the job, and whose end is the job's: a batch script, or

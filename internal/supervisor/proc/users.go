@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/procfs"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // Holds reports whether p has a file, a mapping or its working directory on the file system

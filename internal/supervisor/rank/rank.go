@@ -15,10 +15,10 @@ import (
 	"strings"
 	"syscall"
 
-	"kestrel.example/treecache/internal/door"
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/entrance"
+	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
@@ -132,7 +132,7 @@ func Become(args, environ []string) error {
 		return err
 	}
 	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
-	if err := entrance.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
+	if err := mountholder.Enrol(dir, fuse.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
 		return err
 	}
 	if name != "" {
@@ -155,8 +155,8 @@ func nodeAt(prefix string) (job.Dir, error) {
 	if prefix != job.SitePrefix {
 		return job.Dir(filepath.Dir(prefix)), nil
 	}
-	holder, err := door.Ask()
-	return job.Dir(holder.Owner), err
+	helper, err := rpc.Ask()
+	return job.Dir(helper.Owner), err
 }
 
 // asSrunSetting tells Exec, through any namespace, to give the program the path at which it was found as its name.

@@ -13,13 +13,13 @@ type Kind string
 
 // The kinds of fault.
 const (
-	KillCache Kind = "kill-cache"
-	StopCache Kind = "stop-cache"
-	KillFront Kind = "kill-front"
-	StopFront Kind = "stop-front"
-	// HangFront freezes a front for good.
-	HangFront Kind = "hang-front"
-	// StopNode stops a supervisor and its fronts.
+	KillCache        Kind = "kill-cache"
+	StopCache        Kind = "stop-cache"
+	KillMountProcess Kind = "kill-front"
+	StopMountProcess Kind = "stop-front"
+	// HangMountProcess freezes a mount process for good.
+	HangMountProcess Kind = "hang-front"
+	// StopNode stops a supervisor and its mount processes.
 	StopNode      Kind = "stop-node"
 	KillNamespace Kind = "kill-namespace"
 	StopNamespace Kind = "stop-namespace"
@@ -79,10 +79,10 @@ const (
 )
 
 var harms = map[Kind]Harm{
-	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
+	KillCache: Harmless, StopCache: Harmless, StopMountProcess: Harmless, FillDisk: Harmless, SlowLink: Harmless,
 	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless, BadDisk: Harmless,
 	HarmMemory: Harmless, ReadsHang: Harmless, ReadsFail: Harmless, DeadLink: Harmless, StarveCache: Harmless, StorageLag: Harmless,
-	KillFront: Harmless, HangFront: Harmless,
+	KillMountProcess: Harmless, HangMountProcess: Harmless,
 	KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy, LoseLarge: Unhealthy,
 	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage, Wipe: Outage,

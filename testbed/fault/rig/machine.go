@@ -191,7 +191,7 @@ type Process string
 const (
 	Supervisor       Process = "node"
 	CacheProcess     Process = "cache-process"
-	FrontProcess     Process = "front-process"
+	MountProcess     Process = "front-process"
 	NamespaceProcess Process = "namespace-process"
 )
 

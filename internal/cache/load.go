@@ -1,0 +1,36 @@
+package cache
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"kestrel.example/treecache/internal/job/restart"
+	"kestrel.example/treecache/internal/status"
+)
+
+// loadInterval is how much of its counting a process that is killed can take with it.
+const loadInterval = 250 * time.Millisecond
+
+// A load is what all of a node's cache processes have asked of storage.
+type load struct {
+	note    restart.Note[status.Storage]
+	earlier status.Storage
+}
+
+func inheritLoad(file *os.File) *load {
+	l := &load{note: restart.Note[status.Storage]{File: file, Slot: restart.StorageLoad}}
+	l.earlier, _ = l.note.Load()
+	return l
+}
+
+// bequeath keeps this process's counts for the next, until ctx ends.
+func (l *load) bequeath(ctx context.Context, own func() status.Storage) {
+	for saved := l.earlier; ctx.Err() == nil; time.Sleep(loadInterval) {
+		total := own().Plus(l.earlier)
+		if total.Queued, total.Holding = 0, 0; total != saved { // those end with the process
+			saved = total
+			l.note.Save(func() status.Storage { return total })
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/treecache/internal/cache/call"
+	"kestrel.example/treecache/internal/cache/health"
+	"kestrel.example/treecache/internal/cache/protocol"
+	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/root"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// This file is all that a node other than the root does at storage.
+
+// handInsAtOnce keeps a former root's late reads from crowding its other messages out.
+const handInsAtOnce = 2
+
+// serveCheckup gives a ticket if the storage at point answers while the root waits.
+func (n *node) serveCheckup(point string) (call.Outcome, []byte) {
+	select {
+	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
+		n.ticket.CompareAndSwap(0, rand.Uint64()|1)
+		return call.If(outcome.Err == nil), wire.Writer(nil).Uint(n.ticket.Load())
+	case <-time.After(replyLimit):
+		return call.Refused, nil
+	}
+}
+
+// serveHedge replies with no progress if storage has surely served nothing, as when it denies this node too.
+func (n *node) serveHedge(request []byte) (call.Outcome, []byte) {
+	m, err := protocol.ReadHedge(request)
+	if err != nil || m.Ticket == 0 || !n.ticket.CompareAndSwap(m.Ticket, 0) {
+		return call.Refused, nil
+	}
+	late, took, err := n.root().Hedge(n.ctx, m.Key, m.Granted)
+	if errors.Is(err, storage.ErrNothingRead) && !errors.Is(err, storage.ErrUnanswered) {
+		return call.Done, protocol.Progress{}.Encode()
+	}
+	progress := protocol.Progress{Done: 1, Took: took}
+	if late != nil {
+		progress.Done += int64(len(late.Answer.Body))
+		go n.handIn(*late)
+	}
+	return call.If(err == nil), progress.Encode()
+}
+
+// handIn offers content to the root, whichever that is, for as long as a rank may be waiting for it.
+func (n *node) handIn(late root.LateRead) {
+	ctx, cancel := context.WithTimeout(n.ctx, n.spec.Patience())
+	defer cancel()
+	if n.handingIn.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer n.handingIn.Release(1)
+	send := func(m protocol.HandIn) bool {
+		view, _ := n.ledger.View()
+		if view.Leader == n.self {
+			return n.serveHandIn(m.Encode()) == call.Done
+		}
+		_, outcome := n.call(ctx, view.Leader, protocol.OpHandIn, m.Encode())
+		return outcome == call.Done
+	}
+	for ctx.Err() == nil && !send(protocol.HandIn{Key: late.Key}) && !send(protocol.HandIn(late)) {
+		time.Sleep(health.Beat)
+	}
+}
+
+// serveHandIn succeeds if this node is the root, and then has the item.
+func (n *node) serveHandIn(request []byte) call.Outcome {
+	m, err := protocol.ReadHandIn(request)
+	if err != nil || !n.ledger.Leading() {
+		return call.Refused
+	}
+	return call.If(n.store.Has(n.salt.ID(m.Key)) || len(m.Answer.Body) > 0 && n.root().HandIn(n.ctx, root.LateRead(m)) == nil && n.ledger.Leading())
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// All of this is done under the node's lock, and each compaction walks a segment's list of items.
+func TestAFullCacheOfSmallFilesDoesBoundedWorkForEachCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, label, image = 3 * testSize / 2, 1500, 150_000
+		f := newFixture(t, size, testSize, &fakeDisk{bytes: make([]byte, size-testSize)})
+		random, body := rand.New(rand.NewPCG(1, 2)), make([]byte, 2*image)
+		var kept []int
+		keep := func(n int) bool {
+			defer synctest.Wait()
+			return f.SetClass(idOf(n), Last)
+		}
+		refused := 0
+		for n := range 8000 {
+			mean := label
+			if n%17 == 0 {
+				mean = image
+			}
+			f.Put(idOf(n), f.salt.Seal(nil, idOf(n), item.Answer{Body: body[:mean/2+random.IntN(mean)]}))
+			ok := keep(n)
+			for tries := 0; !ok && tries < 20; tries++ { // a replica gives up old copies for a new one
+				refused++
+				at := random.IntN(len(kept))
+				f.SetClass(idOf(kept[at]), Transit)
+				kept[at], kept = kept[len(kept)-1], kept[:len(kept)-1]
+				ok = keep(n)
+			}
+			if ok {
+				kept = append(kept, n)
+			}
+			f.mu.Lock()
+			longest := 0
+			for _, a := range f.accounts {
+				if a != nil {
+					longest = max(longest, len(a.kept))
+				}
+			}
+			f.mu.Unlock()
+			require.Less(t, longest, segmentSize/(label/2), "a segment lists more items than fit in it, after %d", n)
+		}
+		require.Positive(t, refused, "the cache was never full")
+		for _, n := range kept {
+			require.Equal(t, Last, f.Class(idOf(n)))
+		}
+	})
+}

@@ -1,0 +1,24 @@
+package fuse
+
+import (
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"golang.org/x/sys/unix"
+)
+
+func TestAVersionInANameIsNotTakenForATypeOfFile(t *testing.T) {
+	for name, mayBeDir := range map[string]bool{
+		"model": true, "model-1.2": true, "model-2.dev0": true, "lib.linux-x86_64-cpython-311": true, "data.h5": false, "run-1.2.csv": false,
+	} {
+		assert.Equal(t, mayBeDir, dirEnding.MatchString(path.Ext(name)), name)
+	}
+}
+
+func TestEveryCallThatMakesANameIsAWrite(t *testing.T) {
+	for _, number := range []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT} {
+		assert.True(t, systemCall{number: number}.writes(), number)
+	}
+	assert.False(t, systemCall{number: unix.SYS_OPENAT}.writes())
+}

@@ -1,0 +1,200 @@
+package fuse
+
+import (
+	"context"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/symlinks"
+	"kestrel.example/treecache/internal/view"
+)
+
+// target returns a symlink's target as ranks see it. An absolute link into
+// shared storage gains the prefix, or ranks would follow it out of the cache.
+// So does one that names a centre's prefix, which may have another view.
+func (o Options) target(link item.Entry) string {
+	if plain, found := job.CutSitePrefix(link.Target); found || link.Shared {
+		inside, _ := climb("/", plain)
+		return o.Dir + inside
+	}
+	return link.Target
+}
+
+// climb takes the steps up with which a target begins, from dir. It returns the path that
+// is left, and whether there were more of them than dir is deep.
+func climb(dir, target string) (to string, pastTop bool) {
+	for rest := target; rest != ""; {
+		var step string
+		switch step, rest, _ = strings.Cut(rest, "/"); step {
+		case "..":
+			dir, pastTop, target = path.Dir(dir), pastTop || dir == "/", rest
+		case "", ".":
+		default:
+			rest = ""
+		}
+	}
+	return strings.TrimSuffix(dir, "/") + "/" + strings.TrimPrefix(target, "/"), pastTop
+}
+
+// A retargeted link reads otherwise than its node does.
+type retargeted struct {
+	view.Node
+	target string
+	shared bool
+}
+
+func (r retargeted) Entry() item.Entry {
+	e := r.Node.Entry()
+	e.Target, e.Shared = r.target, r.shared
+	return e
+}
+
+// byPrefix returns a symlink in dir as it must be to lead where it does on storage, and whether that differs. Under
+// the prefix a relative one would climb out of the mount at its top, and would not reach the machine's own files.
+func (o Options) byPrefix(dir string, link view.Node) (_ view.Node, differs bool) {
+	e := link.Entry()
+	if path.IsAbs(e.Target) || !strings.HasPrefix(path.Clean(e.Target), "..") {
+		return link, e.Shared
+	}
+	dir = path.Join("/", strings.TrimPrefix(dir, job.ScriptsDir))
+	to, pastTop := climb(dir, e.Target)
+	if leaves := o.LeavesStorage != nil && o.LeavesStorage(dir, path.Clean(to)); leaves || pastTop {
+		return retargeted{link, to, !leaves}, true
+	}
+	return link, false
+}
+
+// withoutLateClimb returns a symlink in dir whose target climbs past the top only at its beginning, if at all. Where
+// a step up follows a name, which may be another link's, nothing but the walk itself can tell how high it goes.
+func (fs *fileSystem) withoutLateClimb(ctx context.Context, dir string, link view.Node) (view.Node, error) {
+	e := link.Entry()
+	dir = path.Join("/", strings.TrimPrefix(dir, job.ScriptsDir))
+	from := dir
+	if path.IsAbs(e.Target) {
+		from = "/"
+	}
+	to, _ := climb(from, e.Target)
+	last := strings.LastIndex(to+"/", "/../")
+	if last < 0 || path.IsAbs(e.Target) && !e.Shared {
+		return link, nil
+	}
+	end := last + len("/..")
+	reached, pastTop, err := view.Climb(ctx, fs.inodes.get(fuse.FUSE_ROOT_ID).node, to[:end])
+	switch {
+	case err != nil && !item.IsRefusal(err):
+		return nil, err
+	case !pastTop: // and the kernel meets any refusal by itself
+		return link, nil
+	}
+	return retargeted{link, strings.Repeat("../", strings.Count(dir, "/")) + ".." + strings.TrimSuffix(reached, "/") + to[end:], false}, nil
+}
+
+// leadsToSource reports whether a symlink among an environment's packages leads to code that the user can change, and has not
+// asked to have cached. Under the prefix that would be frozen, with all that it finds from __file__.
+func (fs *fileSystem) leadsToSource(ctx context.Context, link string) (bool, error) {
+	if !strings.Contains(link, "/site-packages/") || !job.WithinAny(link, fs.Environments) || job.WithinAny(link, fs.InPlace) {
+		return false, nil
+	}
+	reached, at, err := view.Approach(ctx, fs.inodes.get(fuse.FUSE_ROOT_ID).node, link)
+	e := reached.Entry()
+	source := !job.WithinAny(at, fs.Named) && (e.UID == user || e.Mode&0o022 != 0 || e.Granted&unix.W_OK != 0)
+	switch {
+	case err == nil:
+		return source, nil
+	case !item.IsRefusal(err):
+		return false, err
+	case errno(err) != unix.ESTALE:
+		return !job.WithinAny(at, fs.Named), nil // elsewhere storage may have it, or get it later
+	case source && e.Mode&unix.S_ISVTX == 0: // it has changed, in a directory where the user could have done that
+		return true, nil
+	}
+	return false, err
+}
+
+// onStorage returns a symlink in dir that leads to storage itself.
+func onStorage(dir string, link view.Node) view.Node {
+	target := link.Entry().Target
+	if !path.IsAbs(target) {
+		target, _ = climb(dir, target)
+	}
+	return retargeted{link, target, false}
+}
+
+// linkFor returns what a thread sees of the child that it looks up, and whether all see the same.
+// In place a link must lead where it does on storage, which may be to output. By the prefix it must stay in the cache.
+// Plain is the child as withoutLateClimb gives it.
+func (fs *fileSystem) linkFor(w *wait, child, plain view.Node) (seen view.Node, byAll bool, _ error) {
+	if !child.Entry().IsSymlink() {
+		return child, true, nil
+	}
+	dir := w.inode.path()
+	prefixed, differs := fs.byPrefix(dir, plain)
+	if !differs || !job.WithinAny(dir, fs.InPlace) {
+		return prefixed, true, nil
+	}
+	if came, err := fs.cameByPrefix(w.caller, w.name, w.ownLeft()); came || err != nil {
+		return prefixed, false, err
+	}
+	return retargeted{child, child.Entry().Target, false}, false, nil
+}
+
+// cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
+func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration) (bool, error) {
+	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
+		ours, _ := os.Readlink("/proc/self/ns/mnt")
+		if theirs, _ := os.Readlink(c.path("ns/mnt")); theirs == ours {
+			return true, nil
+		}
+	}
+	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
+	end := time.Now().Add(patience)
+	call, err := fs.awaitCall(c, patience)
+	if err != nil {
+		return false, err
+	}
+	entered, err := awaitPaths(time.Until(end), func() pathCall {
+		return pathCall{path: fs.enteredAt(c, call.path), newPath: fs.enteredAt(c, call.newPath)}
+	})
+	if err != nil {
+		return false, err
+	}
+	paths := []string{entered.path, entered.newPath}
+	if naming := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.Contains(p+"/", "/"+name+"/") }); len(naming) > 0 {
+		paths = naming
+	}
+	return slices.ContainsFunc(paths, func(asked string) bool {
+		asked = path.Clean(asked)
+		return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
+	}), nil
+}
+
+// enteredAt follows the symlinks in a path that c has asked for, as far as the prefix or a tree in place. It looks at nothing in this mount.
+func (fs *fileSystem) enteredAt(c caller, asked string) string {
+	if clean := path.Clean(asked); asked == "" || job.Within(clean, fs.Dir) || job.WithinAny(clean, fs.InPlace) {
+		return asked
+	}
+	parent, _ := filepath.EvalSymlinks(path.Dir(fs.Dir)) // the mount is in it
+	point := path.Join(parent, path.Base(fs.Dir))
+	resolved := symlinks.Resolve(asked, func(step string) (target string) {
+		switch {
+		case step == "/proc/self":
+			target = c.path("")
+		case !job.Within(step, point) && !job.WithinAny(step, fs.InPlace):
+			target, _ = os.Readlink(step) // most are no symlinks
+		}
+		return target
+	})
+	if job.Within(resolved, point) {
+		return fs.Dir + strings.TrimPrefix(resolved, point)
+	}
+	return resolved
+}

@@ -1,0 +1,86 @@
+package fuse
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// A process gets an error only once the job is sure to fail for it. That holds at once where the supervisor
+// is itself the user's command. Elsewhere that command may have ended, or be out of reach, so the mount process asks first.
+
+// A Harm is an error that a process is about to get.
+type Harm struct {
+	// ID is for the Ruling.
+	ID   uint64
+	Runs job.Runs
+	Why  string
+}
+
+// A Ruling says whether a command that is still running will fail for a Harm.
+type Ruling struct {
+	ID       uint64
+	Reported bool
+}
+
+// An error waits for its Ruling as long as its call's deadline allows, but within these bounds.
+const (
+	shortestRuling = time.Second
+	LongestRuling  = 5 * time.Second
+)
+
+// An Oversight is a mount process's dealings with a command elsewhere.
+type Oversight struct {
+	// Ask has the supervisor send a Ruling. It may block.
+	Ask func(Harm)
+	// Used is called when the first process whose errors count has used the mount.
+	Used func()
+	// EndJob, if set, is called for an error that no command will report. Otherwise its process is killed.
+	EndJob func(why error)
+
+	// awaited has a channel for each Harm's ID.
+	awaited sync.Map
+	asked   atomic.Uint64
+	// Until used is set, exempt holds the callers that are being looked at, or take plain errors.
+	used   atomic.Bool
+	exempt sync.Map
+}
+
+func (o *Oversight) isReported(runs job.Runs, why error, patience time.Duration) bool {
+	h := Harm{ID: uint64(epochInstant) + o.asked.Add(1), Runs: runs, Why: why.Error()} // unlike any ID of an earlier mount process's
+	ruling := make(chan bool, 1)
+	o.awaited.Store(h.ID, ruling)
+	defer o.awaited.Delete(h.ID)
+	go o.Ask(h)
+	reported, _ := receiveAwake(ruling, min(max(patience, shortestRuling), LongestRuling))
+	return reported
+}
+
+func (o *Oversight) rule(r Ruling) {
+	if ruling, ok := o.awaited.LoadAndDelete(r.ID); ok {
+		ruling.(chan bool) <- r.Reported
+	}
+}
+
+// opOpen may be the only sign of use, if the file was warmed.
+const opOpen = 14
+
+// noteUse is told of each caller that asks about a file.
+func (g *guard) noteUse(c caller) {
+	o := g.Ranks.Oversight
+	if o == nil || o.used.Load() {
+		return
+	}
+	if _, seen := o.exempt.LoadOrStore(c, true); seen {
+		return
+	}
+	go func() {
+		if c.isOwn() {
+			o.exempt.Delete(c) // it may become a rank
+		} else if !g.identify(c).TakesPlainErrors && !o.used.Swap(true) {
+			o.Used()
+		}
+	}()
+}

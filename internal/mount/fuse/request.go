@@ -1,0 +1,112 @@
+package fuse
+
+import (
+	"bytes"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/view"
+)
+
+const (
+	// maxRead is the most bytes that one request reads.
+	maxRead = 1 << 20
+	// headroom is for what goes with a request's or a reply's payload.
+	headroom = 4 << 10
+	// longRead takes longer to answer than a thread takes to wake. It is more than the largest page.
+	longRead = 96 << 10
+
+	// Opcodes, from linux/fuse.h.
+	opLookup, opForget, opRead, opGetXAttr, opReadDir, opInterrupt, opIoctl, opBatchForget = 1, 2, 15, 22, 28, 36, 39, 42
+)
+
+// A request is one message from the kernel.
+type request []byte
+
+func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r[0])) }
+
+// isForget reports whether r only says that the kernel has let inodes go. It has no answer.
+func (r request) isForget() bool {
+	return r.header().Opcode == opForget || r.header().Opcode == opBatchForget
+}
+
+// name returns what a lookup asks for.
+func (r request) name() []byte {
+	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
+	return name
+}
+
+// payload returns the most bytes of content or names that r asks for.
+func (r request) payload() int {
+	if op := r.header().Opcode; op == opRead || op == opReadDir {
+		return int((*fuse.ReadIn)(unsafe.Pointer(&r[0])).Size)
+	}
+	return 0
+}
+
+// kernelReplies hold the reply to any read of the kernel's own choosing. Hundreds of those
+// may wait at once, and would in time touch all of as many of the large buffers.
+var kernelReplies = sync.Pool{New: func() any { return new([view.KernelRead + headroom]byte) }}
+
+// answer replies to r, which was read from the kernel at the given time.
+func (s *server) answer(r request, arrived time.Time) {
+	if r.header().Opcode == opLookup {
+		s.answerLookup(r)
+		return
+	}
+	var buf []byte
+	if r.payload() <= view.KernelRead {
+		small := kernelReplies.Get().(*[view.KernelRead + headroom]byte)
+		defer kernelReplies.Put(small)
+		buf = small[:]
+	} else {
+		large := buffer.Get()
+		defer large.Release()
+		buf = large[:]
+	}
+	if r.header().Opcode == opRead {
+		s.answerRead(r, arrived, buf)
+	} else if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{buf}); n > 0 {
+		s.reply(buf[:n])
+	}
+}
+
+// A lookupReply is the whole message that answers a lookup.
+type lookupReply struct {
+	fuse.OutHeader
+	entry fuse.EntryOut
+}
+
+func (r *lookupReply) bytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Sizeof(*r))
+}
+
+// answerLookup goes around go-fuse, which makes garbage for each miss, and keeps
+// one name in the top directory for itself.
+func (s *server) answerLookup(r request) {
+	var out lookupReply
+	if status := s.fs.Lookup(nil, r.header(), string(r.name()), &out.entry); !status.Ok() {
+		s.refuse(r, unix.Errno(status))
+		return
+	}
+	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
+	s.reply(out.bytes())
+}
+
+// answerMiss answers a lookup with node ID 0, which is a miss that the kernel keeps.
+func (s *server) answerMiss(r request) {
+	out := lookupReply{entry: fuse.EntryOut{EntryValid: forever}}
+	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
+	s.reply(out.bytes())
+}
+
+// refuse answers r with an error.
+func (s *server) refuse(r request, errno unix.Errno) {
+	out := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})), Status: -int32(errno), Unique: r.header().Unique}
+	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), out.Length))
+}

@@ -1,0 +1,332 @@
+package root
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/prefetch/imports"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// ErrUnwanted is returned for an item that no rank waits for, when that would take
+// a fetch which a rank may come to need.
+var ErrUnwanted = errors.New("not worth another fetch from storage")
+
+// errMemoryCrowds has nodes read files from storage instead. The memory's chunks would be fetched until they had to be kept for good.
+var errMemoryCrowds = errors.New("the job's caches have no room for the launch memory")
+
+// A fetch is one attempt to get an item.
+type fetch struct {
+	key     item.Key
+	urgency item.Urgency
+	// seen is how often the item had been fetched when the job was found to have no copy.
+	// The ledger grants the next fetch only if that still holds.
+	seen int
+	// overlapped is how often its bytes had then been fetched as other items. passesOverlaps says that it has given up waiting for one.
+	overlapped     int
+	passesOverlaps bool
+	// failedSince is when it came to storage, if it or an earlier attempt has spent a fetch on a failure there.
+	failedSince time.Time
+
+	// Storage validates each item against an entry that the snapshot has already: an entry
+	// against its directory's, and anything else against that of its own path.
+	basePath string // "" for the entry of "/"
+	base     item.Entry
+	// row is an entry's row in its directory's listing, if there is one.
+	row *item.Name
+	// These are as in storage.EntryRequest.
+	unlisted bool
+	twin     string
+	// inline says that an entry is to bring a small file's content.
+	inline bool
+	// page is the number of the page that a listing has come to.
+	page uint32
+	// turn is set once it has joined the queue.
+	turn *turn
+	// leaveLane gives up its place in its directory's lane, if it still has one.
+	leaveLane func()
+	// checker, if set, has its answer wait for a round.
+	checker storage.Checker
+	// suffices, if set, is given storage's answer, and reports whether that need not be cached.
+	suffices func(item.Answer) bool
+}
+
+// isStat reports whether f takes only attributes of storage: a file's alone, or those of a listed directory.
+func (f *fetch) isStat() bool {
+	return f.key.Kind == item.KindStat || f.row != nil && f.row.Type == syscall.DT_DIR
+}
+
+// Fetch brings an item into the cache. If ctx ends while it waits its turn it
+// returns at once, but a fetch that has been granted is always seen through.
+func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
+	growStack()
+	for f := (&fetch{key: key, urgency: urgency}); ; f = (&fetch{key: key, urgency: urgency, failedSince: f.failedSince}) {
+		err := r.fetch(ctx, f)
+		// Look again if another has just fetched it, or if this fetch was spent on an outage.
+		if !errors.Is(err, ledger.ErrConflict) && !errors.Is(err, storage.ErrUnvalidated) {
+			return err
+		}
+	}
+}
+
+// fetch tries each place that can have an item, and storage last.
+func (r *Root) fetch(ctx context.Context, f *fetch) error {
+	if value, ok := r.Ledger.Get(r.id(f.key)); ok {
+		return r.cachePublished(f.key, value)
+	}
+	switch {
+	case f.key.Kind == item.KindStart:
+		return r.start(ctx)
+	case f.key.Kind == item.KindListing: // no node can have a page that the ledger lacks
+		return r.fetchPage(ctx, f)
+	case r.Cache.Has(f.key):
+		return nil
+	case f.key.Kind == item.KindUnchanged:
+		return r.fetchValidation(ctx, f)
+	}
+	if answer, ok := r.validatedAnswer(ctx, f); ok {
+		return r.cache(f.key, answer)
+	}
+	f.seen = r.Ledger.Fetches(r.id(f.key))
+	if found, err := r.fromPeers(f); found || err != nil {
+		return err
+	}
+	if err := r.awaitOverlaps(ctx, f); err != nil {
+		return err
+	}
+	if found, err := r.fromOtherItem(ctx, f); found || err != nil {
+		return err
+	}
+	if refusal, ok := r.Ledger.Get(r.id(refusalOf(f.key.Path))); ok && isRange(f.key) {
+		return r.cachePublished(f.key, refusal)
+	}
+	return r.fromStorage(ctx, f)
+}
+
+// unwanted reports whether f is a prefetch that is not urgent enough to spend one of the fetches that its bytes have left.
+func (r *Root) unwanted(f *fetch) bool {
+	if f.urgency == item.Demand {
+		return false
+	}
+	if f.seen+r.overlapping(f.key) == 0 { // an only fetch must be sure to be kept until its reader comes
+		return r.Spec.MaxFetches == 1 && f.key.Kind != item.KindListing && r.started() && (r.fetchedBytes.Load() > r.keepable()*3/4 || r.Peers.Crowded())
+	}
+	if r.isOvershoot(f) {
+		return true
+	}
+	// Ranks that are held for their input will need it, and a walk cannot see past an entry that it lacks.
+	heldFor := r.input.Load().holds(f.key) && !r.started()
+	return f.urgency == item.Idle && !heldFor || r.left(f.key) <= 1
+}
+
+// fromStorage waits its turn, reads f's item under a grant, and caches it.
+func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
+	if r.unwanted(f) || r.isBroken(f) {
+		return ErrUnwanted
+	}
+	if f.seen > 0 && f.key.Kind == item.KindChunk && r.Spec.Memory.Holds(f.key.Path) && !slices.Contains(r.Spec.Snapshots, f.key.Path) && r.Peers.Crowded() {
+		return errMemoryCrowds
+	}
+	err := r.prepare(ctx, f)
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		return r.cache(f.key, refusal.Answer()) // it follows from what is published already
+	} else if err != nil {
+		return err
+	}
+	if err := r.awaitLastFetch(ctx, f); err != nil {
+		return err
+	}
+	if err := r.awaitReaders(ctx, f); err != nil {
+		return err
+	}
+
+	f.leaveLane, err = r.enterLane(ctx, f)
+	defer f.leaveLane()
+	if err != nil {
+		return err
+	}
+	if err := r.awaitTurn(ctx, f); err != nil {
+		return err
+	}
+	defer func() { f.turn.leave() }() // it may have another by then
+	endRead, err := r.beginRead(f)
+	defer endRead()
+	if err != nil {
+		return err
+	}
+	var buf []byte // none for an answer that waits, since storage then makes one of the content's size
+	if r.joinsRounds(f) {
+		f.checker = func(way storage.Way, bytes int) error { return r.awaitRound(ctx, f, way, bytes) }
+	} else {
+		pooled := buffer.Get()
+		defer pooled.Release()
+		buf = pooled[:]
+	}
+	answer, err := r.readGranted(f, buf)
+	f.leaveLane()
+	if errors.Is(err, ledger.ErrSpent) {
+		if r.overlapping(f.key) > f.overlapped { // it can be made from the item that took its last fetch
+			return ledger.ErrConflict
+		}
+		return r.failPreload(f.key, r.errSpent(f.key))
+	} else if err != nil {
+		r.noteFailure(f, err)
+		return err
+	}
+
+	r.count(f, answer)
+	if err = r.deliver(f, answer); !r.Ledger.Leading() {
+		if late := lateRead(f.key, answer); late != nil {
+			return late
+		}
+	}
+	return err
+}
+
+// deliver checks storage's answer against what the job has had, and caches it.
+func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
+	if answer.Errno == syscall.ESTALE && r.isRuledOut(f) {
+		answer = item.ErrMissing.Answer()
+	}
+	if answer, err = r.sameAsFirst(f, answer); err != nil {
+		return err
+	}
+	r.failures.forget(f.key)
+	if f.suffices != nil && f.suffices(answer) {
+		return nil
+	}
+	key := f.key
+	key.Index += f.page
+	if !f.belongsInLedger(key, answer) {
+		return r.cache(key, answer)
+	}
+	if f.turn != nil {
+		f.turn.leave() // storage need not idle while the ledger commits
+	}
+	return r.publish(key, answer)
+}
+
+// priority returns f's urgency, but puts input that is fetched ahead of running ranks last.
+// It also notes when they come to the input themselves.
+func (r *Root) priority(f *fetch) item.Urgency {
+	if r.isPreloading() {
+		return item.Idle // which goes no faster than replicas confirm, or the root would be left with the copies
+	}
+	input := r.input.Load()
+	// Output may soon change a directory, so those are not put off.
+	isDir := f.key.Kind == item.KindListing || f.row != nil && f.row.Type == syscall.DT_DIR
+	if isDir || !input.holds(f.key) || input.reached.Load() {
+		return f.urgency
+	}
+	switch {
+	case !r.started():
+	case f.urgency == item.Idle:
+		return filler
+	default:
+		input.reached.Store(true)
+	}
+	return f.urgency
+}
+
+// prepare gets what storage needs to validate f's item. It returns a refusal if that
+// alone settles the matter.
+func (r *Root) prepare(ctx context.Context, f *fetch) (err error) {
+	if f.key.Kind == item.KindEntry || f.key.Kind == item.KindStat {
+		return r.prepareEntry(ctx, f)
+	}
+	f.basePath = f.key.Path
+	f.base, err = r.items(f.urgency).Entry(ctx, f.key.Path)
+	offset, _ := f.key.Range()
+	switch listing := f.key.Kind == item.KindListing; {
+	case err != nil:
+		return err
+	case listing && f.urgency == item.Ahead && f.base.ByName:
+		return ErrUnwanted // nodes ask before they know that it is huge
+	case listing && f.base.IsDir(), f.key.Kind == item.KindLock && f.base.IsFile(), !listing && f.base.Chunks() > 0 && offset < f.base.Size:
+		return nil
+	}
+	return fmt.Errorf("the snapshot has no such item as %v", f.key)
+}
+
+func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
+	if f.key.Path == "/" {
+		return nil
+	}
+	f.basePath = path.Dir(f.key.Path)
+	parent, err := r.items(f.urgency).directory(ctx, f.basePath)
+	if err != nil {
+		return err
+	}
+	f.base = parent.entry
+	if !f.base.IsDir() {
+		return &item.Refusal{Errno: syscall.ENOTDIR}
+	}
+	if parent.listed {
+		if parent.names.RulesOut(path.Base(f.key.Path)) {
+			return item.ErrMissing
+		}
+		if row, ok := parent.names.Find(path.Base(f.key.Path)); ok {
+			f.row = &row
+		} else {
+			f.unlisted, f.twin = true, parent.names.InAnyCase(path.Base(f.key.Path))
+		}
+	}
+	// Reading a small file along with its attributes saves ranks a round trip. But of
+	// a compiled source Python wants only the attributes, unless it is the job's script.
+	compiled := parent.has(imports.CacheDir) && path.Ext(f.key.Path) == ".py" && !slices.Contains(r.Spec.Pins, f.key.Path)
+	f.inline = f.key.Kind == item.KindEntry && !compiled
+	return nil
+}
+
+// read asks storage for f's answer, which for a listing is its last page. The read of an
+// entry calls permit before it goes beyond attributes.
+func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() error) (item.Answer, error) {
+	if f.checker != nil {
+		ctx = storage.WithChecker(ctx, f.checker)
+	}
+	switch {
+	case isRange(f.key), f.key.Kind == item.KindLock:
+		return r.Storage.Range(storage.WithTurn(ctx, f.turn), f.key, f.base, buf)
+	case f.key.Kind == item.KindListing:
+		return r.readListing(ctx, f)
+	}
+	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Again: f.seen > 0, Urgent: f.urgency == item.Demand, Permit: permit}, buf)
+}
+
+// count notes a fetch that storage has answered.
+func (r *Root) count(f *fetch, answer item.Answer) {
+	r.fetches.Add(1)
+	if f.urgency != item.Demand {
+		r.prefetched.Add(1)
+	}
+	r.fetchedBytes.Add(int64(len(answer.Body)))
+	r.stamp(f.key, len(answer.Body))
+	r.renewEdges(f, len(answer.Body))
+	if f.seen > 0 {
+		r.noteRefetch()
+	} else if !r.isGuessedInput(f) {
+		for _, key := range r.Memory.Uses(f.key) {
+			r.record.add(key)
+		}
+	}
+}
+
+// isGuessedInput reports whether f is for input that no rank is known to want. Software may lie among the input.
+func (r *Root) isGuessedInput(f *fetch) bool {
+	input := r.input.Load()
+	return f.urgency == item.Idle && input.holds(f.key) && (input.fetches(f.key) || !r.Spec.Memory.Keeps(f.key.Path))
+}
+
+// isRange reports whether key is a chunk or a piece.
+func isRange(key item.Key) bool {
+	_, length := key.Range()
+	return length > 0
+}

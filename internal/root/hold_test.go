@@ -1,0 +1,172 @@
+package root
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
+)
+
+func TestRanksAreHeldUntilTheSlowerOfStorageAndLinksCanBringTheRestInTime(t *testing.T) {
+	const quick, slow = time.Millisecond / 2, 100 * time.Millisecond
+	for name, c := range map[string]struct{ perOp, perChunk time.Duration }{"storage": {slow, quick}, "links": {quick, slow}} {
+		t.Run(name, func(t *testing.T) {
+			withRoot(t, nil, func(f *fake) {
+				f.perOp, f.perChunk = c.perOp, c.perChunk
+				f.root.Spec.Ranks, f.root.Spec.Paths = 480, []string{"/d"}
+				require.NoError(f, f.demand(item.Start))
+				var left time.Duration
+				f.locked(func() { left = time.Duration(largeChunks-f.keptChunks) * slow })
+				require.InDelta(f, 7, left.Seconds(), 1) // of the 25 s that a read may wait
+			})
+		})
+	}
+}
+
+func TestAJobThatIsMeasuredToBeSmallIsReleasedAtOnce(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.perOp, f.perChunk = time.Millisecond/2, time.Millisecond/2
+		f.root.Spec.Ranks, f.root.Spec.Paths = 480, []string{"/d"}
+		began := time.Now()
+		require.NoError(f, f.demand(item.Start))
+		require.Less(f, time.Since(began), 2*measureFor)
+	})
+}
+
+func TestAJobOfMiddleSizeIsHeldOnlyIfTheFirstStatsWereSlow(t *testing.T) {
+	for stat, held := range map[time.Duration]bool{time.Millisecond: false, 25 * time.Millisecond: true} {
+		withRoot(t, nil, func(f *fake) {
+			f.perOp, f.root.Spec.Ranks, f.root.Spec.Paths = 25*time.Millisecond, 60, []string{"/d"}
+			f.root.queue.timedStat("/", stat, 0)
+			require.NoError(f, f.root.holdForInput())
+			require.Equal(f, held, f.root.isLarge(), "after a stat of %v", stat)
+		})
+	}
+}
+
+var errOutage = fmt.Errorf("the server is away; %w", storage.ErrNothingRead)
+
+// holdFor has a large job's input take 100 s of storage.
+func (f *fake) holdFor(paths *[]string) {
+	f.perOp, f.root.Spec.Ranks, *paths = 100*time.Millisecond, 480, []string{"/d"}
+}
+
+func (f *fake) failFrom(from, until time.Duration) {
+	time.AfterFunc(from, func() { f.locked(func() { f.outage = errOutage }) })
+	time.AfterFunc(until, func() { f.locked(func() { f.outage = nil }) })
+}
+
+// requireRelease waits for ranks to be let start, when at most so many chunks may be left.
+func (f *fake) requireRelease(mostLeft int) {
+	require.NoError(f, f.demand(item.Start))
+	start, _ := f.Read(item.Start)
+	require.NoError(f, start.Err())
+	var left int
+	f.locked(func() { left = largeChunks - f.keptChunks })
+	require.LessOrEqual(f, left, mostLeft)
+}
+
+func TestTheHoldOutlastsAFailureOfStorageWheneverItBegins(t *testing.T) {
+	for _, from := range []time.Duration{0, 150, 250, 350, 450, 550, 650, 750, 20_000} {
+		from *= time.Millisecond
+		withRoot(t, nil, func(f *fake) {
+			f.holdFor(&f.root.Spec.Paths)
+			f.failFrom(from, from+4*time.Minute)
+			f.requireRelease(150)
+		})
+		withRoot(t, nil, func(f *fake) {
+			f.holdFor(&f.root.Spec.Preloads)
+			f.failFrom(from, from+4*time.Minute)
+			f.requireRelease(0)
+		})
+	}
+}
+
+func TestAHoldThatGetsNothingEndsInAnErrorThatSaysWhy(t *testing.T) {
+	for why, strike := range map[string]func(*fake){
+		"the server is away": func(f *fake) { f.outage = errOutage },
+		"does not answer":    func(f *fake) { f.storageFree = time.Now().Add(30 * time.Minute) },
+	} {
+		withRoot(t, nil, func(f *fake) {
+			f.holdFor(&f.root.Spec.Paths)
+			time.AfterFunc(20*time.Second, func() { f.locked(func() { strike(f) }) })
+			began := time.Now()
+			require.NoError(f, f.demand(item.Start))
+			start, _ := f.Read(item.Start)
+			require.Equal(f, syscall.EIO, start.Errno)
+			require.ErrorContains(f, start.Err(), why)
+			require.InDelta(f, 5.5, time.Since(began).Minutes(), 0.5)
+		})
+	}
+}
+
+func TestTheHoldDoesNotSkipAFileWhoseEntryWasLostWithARoot(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.holdFor(&f.root.Spec.Paths)
+		f.lose(large, 1)
+		f.requireRelease(150)
+	})
+}
+
+func TestOneSmallFileDoesNotStandForAFileOfUnknownSize(t *testing.T) {
+	all, r := readers{count: 4000, patience: 15 * time.Second}, rate{ops: 2000, bytes: 1 << 20, in: time.Second}
+	release, _ := all.judge(progress{filesLeft: 1, files: 1, found: 100, done: 100}, 0, r)
+	require.False(t, release)
+	release, _ = all.judge(progress{filesLeft: 1, files: 100, found: 10_000, done: 10_000}, 0, r)
+	require.True(t, release)
+}
+
+func TestRanksAreNotHeldForADirectoryThatAloneCannotBeListed(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.holdFor(&f.root.Spec.Paths)
+		f.root.Spec.Paths, f.fault = []string{"/d/sub"}, errOutage
+		f.requireRelease(largeChunks)
+	})
+}
+
+func TestAPreloadKeepsItsLastFetchThroughALongOutageOfReads(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.root.loading.Store(&walk{root: f.root, required: true})
+		g, began := &grant{root: f.root, fetch: &fetch{key: chunk, basePath: chunk.Path}}, time.Now()
+		require.NoError(f, g.await())
+		require.NoError(f, g.renew(true))
+		require.NoError(f, g.renew(true))
+		require.Greater(f, time.Since(began), 50*time.Second)
+	})
+}
+
+func TestRanksAreNotHeldForADeadMountWithinTheirInput(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		dead := &fetch{key: small, basePath: "/d", urgency: item.Idle} // which is a mount of its own
+		for _, input := range []string{small.Path, "/d"} {
+			f.root.input.Store(&walk{root: f.root, tops: []string{input}})
+			for range mostStrikes {
+				f.root.noteFailure(dead, errOutage)
+			}
+			require.Equal(f, input == "/d", f.root.isBroken(dead))
+		}
+	})
+}
+
+func TestTheHoldReplacesWhatIsLostWhileItLasts(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		const lost = 50
+		f.holdFor(&f.root.Spec.Paths)
+		time.AfterFunc(20*time.Second, func() {
+			for i := range uint32(largeChunks) {
+				if key := item.ChunkOf(large.Path, i); f.Has(key) {
+					f.lose(key, 1)
+				}
+			}
+		})
+		f.requireRelease(150)
+		for i := range uint32(lost) {
+			require.True(f, f.Has(item.ChunkOf(large.Path, i)), i)
+		}
+	})
+}

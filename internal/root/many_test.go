@@ -1,0 +1,180 @@
+package root
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// A dataSet is storage on which "/d" has so many directories at each depth, and the last number counts files.
+type dataSet struct {
+	*fake
+	shape []int
+	size  int64
+}
+
+func (d dataSet) spend(ops int) {
+	var wait time.Duration
+	d.locked(func() { wait = occupy(&d.storageFree, time.Duration(ops)*d.perOp) })
+	time.Sleep(wait)
+}
+
+func (d dataSet) Entry(_ context.Context, req storage.EntryRequest, _ []byte) (answer, error) {
+	e := item.Entry{Mode: syscall.S_IFDIR}
+	if strings.Count(req.Path, "/") > len(d.shape) {
+		e = item.Entry{Mode: syscall.S_IFREG, Size: d.size, Inline: req.Inline}
+	}
+	if !e.Inline {
+		d.spend(1)
+		return answer{Meta: e.Append(nil)}, nil
+	}
+	if err := req.Permit(); err != nil {
+		return answer{}, err
+	}
+	d.spend(3)
+	return answer{Meta: e.Append(nil), Body: zeros[:d.size]}, nil
+}
+
+func (d dataSet) Listing(_ context.Context, dir string, _ item.Entry) (names item.Listing, _ error) {
+	if dir == "/" {
+		return item.Listing{{Name: "d", Type: syscall.DT_DIR}}, nil
+	}
+	depth, kind := strings.Count(dir, "/"), uint8(syscall.DT_DIR)
+	if depth == len(d.shape) {
+		kind = syscall.DT_REG
+	}
+	for i := range d.shape[depth-1] {
+		names = append(names, item.Name{Name: fmt.Sprintf("%06d", i), Type: kind})
+	}
+	d.spend(2 + len(names)/128)
+	return names, nil
+}
+
+func (d dataSet) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ storage.Runs) (item.Dirents, error) {
+	names, err := d.Listing(ctx, dir, e)
+	return item.Dirents(names), err
+}
+
+// A notice is what the user was told, and how long after the launch began.
+type notice struct {
+	text string
+	at   time.Duration
+}
+
+type noticeHandler struct {
+	slog.Handler
+	note func(string)
+}
+
+func (noticeHandler) Enabled(_ context.Context, l slog.Level) bool { return l >= slog.LevelWarn }
+
+func (h noticeHandler) Handle(_ context.Context, r slog.Record) error { h.note(r.Message); return nil }
+
+// launch returns how long ranks were held for a data set, and what the user was told before they started.
+func (d dataSet) launch(ranks int) (held time.Duration, told []notice) {
+	began := time.Now()
+	var all []notice
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(noticeHandler{slog.DiscardHandler, func(text string) {
+		d.locked(func() { all = append(all, notice{text, time.Since(began)}) })
+	}}))
+	d.root.Storage, d.root.Spec.Ranks, d.root.Spec.Paths = d, ranks, []string{"/d"}
+	require.NoError(d, d.demand(item.Start))
+	d.locked(func() { told = all })
+	return time.Since(began), told
+}
+
+func TestAUserIsToldAtOnceHowLongRanksWillBeHeld(t *testing.T) {
+	for name, shape := range map[string][]int{"classes": {10, 500}, "a directory for each sample": {30, 100, 1}} {
+		t.Run(name, func(t *testing.T) {
+			withRoot(t, nil, func(f *fake) {
+				f.perOp = 5 * time.Millisecond
+				held, told := dataSet{f, shape, 100}.launch(2048)
+				require.Greater(f, held, 45*time.Second)
+				require.Len(f, told, 1)
+				require.Less(f, told[0].at, held/6)
+				require.Contains(f, told[0].text, "snapshot save")
+				seconds, err := strconv.Atoi(regexp.MustCompile(`about (\d+) s`).FindStringSubmatch(told[0].text)[1])
+				require.NoError(f, err)
+				require.InEpsilon(f, (held - told[0].at).Seconds(), seconds, 0.25)
+			})
+		})
+	}
+}
+
+func TestTheDeadlineThatAHoldSuggestsNeedsNoHold(t *testing.T) {
+	var deadline time.Duration
+	withRoot(t, nil, func(f *fake) {
+		f.perOp = 5 * time.Millisecond
+		_, told := dataSet{f, []int{10, 500}, 100}.launch(400)
+		var err error
+		deadline, err = time.ParseDuration(regexp.MustCompile(`--deadline (\w+)`).FindStringSubmatch(told[0].text)[1])
+		require.NoError(f, err)
+		require.Less(f, deadline, 140*time.Second) // 3,200 files take 48 s, which must be half of it
+	})
+	withRoot(t, nil, func(f *fake) {
+		f.perOp, f.root.Spec.Deadline = 5*time.Millisecond, deadline
+		held, _ := dataSet{f, []int{10, 500}, 100}.launch(400)
+		require.Less(f, held, 10*time.Second)
+	})
+}
+
+func TestRanksThatStorageCanAnswerInTimeAreNotHeldWhileDirectoriesAreListed(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.perOp = time.Millisecond / 2
+		held, told := dataSet{f, []int{400, 1000, 1}, 100}.launch(550)
+		require.Less(f, held, 10*time.Second) // listing all takes ten minutes
+		require.Empty(f, told)
+	})
+}
+
+func TestBeforeRanksStartAUserIsToldHowManyPassesTheirInputAllows(t *testing.T) {
+	for want, size := range map[string]int64{"20 GiB.*18 GiB.* 3 passes.*--cache-size": item.ChunkSize, "20,000 files.*11,250.* 3 passes.*snapshot": 100} {
+		withRoot(t, nil, func(f *fake) {
+			f.perOp, f.root.CacheItems = time.Millisecond/2, 1000
+			_, told := dataSet{f, []int{2, 100, 100}, size}.launch(4)
+			require.Len(f, told, 1)
+			require.Regexp(f, want, told[0].text)
+			require.Zero(f, f.Fetches(f.root.id(item.EntryOf("/d/000001/000050/000050"))), "a sample must not cost a pass")
+		})
+	}
+	withRoot(t, nil, func(f *fake) {
+		f.root.CacheItems = 2000
+		_, told := dataSet{f, []int{2, 100, 100}, 100}.launch(4)
+		require.Empty(f, told)
+	})
+}
+
+func TestALargeJobIsHeldForTheSnapshotOfItsInput(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		spec := f.root.Spec
+		f.holdFor(new([]string))
+		spec.Snapshots, spec.SavedDirs, spec.SavedInput = []string{large.Path}, []string{"/d/sub"}, []string{"/d/sub"}
+		f.requireRelease(150)
+		require.False(f, f.Has(item.ChunkOf(large.Path, 0)), "the launcher has read the label")
+	})
+}
+
+func TestASamplesDirectoryCountsInWhetherStorageCanAnswerAllRanksInTime(t *testing.T) {
+	for _, ranks := range []int{700, 1100} { // at 6 operations for each of 8 readers, over 15 s
+		withRoot(t, nil, func(f *fake) {
+			f.perOp = time.Millisecond / 2
+			early := make(chan progress, 1)
+			time.AfterFunc(5*time.Second, func() { early <- f.root.input.Load().progress() })
+			held, _ := dataSet{f, []int{6, 2000, 1}, 100}.launch(ranks)
+			require.Greater(f, (<-early).files, int64(1000), "files must come all along, or their rate is not known")
+			require.Greater(f, held, 15*time.Second, ranks)
+		})
+	}
+}

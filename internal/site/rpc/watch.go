@@ -1,0 +1,166 @@
+package rpc
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Patience is how long a call may wait with no live mount process. The rest of the deadline is for ending the job.
+	Patience = 20 * time.Second
+	// Tick is the time between a watch's looks.
+	Tick = time.Second
+	// lateBeat is a silence that a busy mount process may have, for which it is not worth looking at every thread.
+	lateBeat = 2 * Tick
+)
+
+// A Watch ends the job if calls wait with nobody to answer them. The site helper and the listener each have
+// one, so that either may die. It keeps every connection open, so that calls on a dead mount process wait and do not fail.
+type Watch struct {
+	Trap *Trap
+
+	ending   sync.Once
+	announce func(Ending)
+	// sleepers are the job's threads that may be waiting for a silent connection. Only Look uses them.
+	sleepers map[int]sleeper
+
+	mu             sync.Mutex
+	mountProcesses []*watched // the trap's is among them
+}
+
+type watched struct {
+	*MountProcess
+	pulse  string
+	waited time.Duration
+}
+
+type sleeper struct {
+	sleeps int // its count when it was first seen
+	waited time.Duration
+}
+
+// NewWatch returns a watch over the trap on a connection. Announce is for Job.End.
+func NewWatch(trap *MountProcess, announce func(Ending)) *Watch {
+	return &Watch{Trap: NewTrap(trap), announce: announce, mountProcesses: []*watched{{MountProcess: trap}}}
+}
+
+// Add takes a mount process's files over, until it is gone.
+func (w *Watch) Add(f *MountProcess) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.mountProcesses = append(w.mountProcesses, &watched{MountProcess: f})
+}
+
+// Each calls do for the trap and then for each mount process, while their files stay open.
+func (w *Watch) Each(do func(*MountProcess)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.mountProcesses {
+		do(f.MountProcess)
+	}
+}
+
+// End ends the job. A later call kills what has been started here since, while the scheduler was away.
+func (w *Watch) End(j Job, reason string) {
+	isLater := true
+	if w.ending.Do(func() { isLater = false; j.End(reason, w.announce) }); isLater {
+		j.kill()
+	}
+}
+
+// Finish waits for any End that has begun, which the job's epilog can overtake.
+func (w *Watch) Finish() { w.ending.Do(func() {}) }
+
+// Look is called once a Tick. It counts those calls and reads no clock, so time in which it is frozen does not count.
+// A watch that is on standby only counts.
+func (w *Watch) Look(j Job, standby bool) {
+	w.Trap.Fail(func(thread int) bool { return ProcessOf(thread).dying() })
+	silent, overdue := w.silent(sync.OnceValue(j.suspended))
+	if len(silent) == 0 {
+		w.sleepers = nil
+		return
+	}
+	longest, killed := w.longestSleep(j)
+	if killed && j.isOver() { // the scheduler runs no epilog until that thread has gone
+		abort(silent...)
+		return
+	}
+	// The calls may all be the cache's own, or the kernel's, and then no job suffers.
+	if lateBeat+longest < Patience || len(overdue) == 0 || standby {
+		return
+	}
+	why := "its cache has died or is frozen"
+	if overdue[0] == w.Trap.MountProcess {
+		if why = "no cache started there"; w.Trap.isCovered() {
+			why = "its caller had opened " + Prefix + ", or entered a private mount namespace, before the cache started"
+		}
+	}
+	w.End(j, fmt.Sprintf("the job is cancelled, since a call on %s waited %v on %s: %s", Prefix, Patience, j.Host, why))
+	abort(overdue...)
+}
+
+// Abort fails every call on the job's mounts, now and later. It is for the job's end.
+func (w *Watch) Abort() { w.Each(func(f *MountProcess) { abort(f) }) }
+
+func abort(mountProcesses ...*MountProcess) {
+	for _, f := range mountProcesses {
+		_, _ = f.Abort.WriteString("1") // it may be gone
+	}
+}
+
+// longestSleep returns how long any of the job's threads has been in one call. It may wait behind another's request, and have none itself.
+// The cache's own count only once they are killed, since no signal ends a call that a mount process has read. It also reports whether any is killed.
+func (w *Watch) longestSleep(j Job) (longest time.Duration, killed bool) {
+	const wakesInOneCall = 8 // a signal causes one
+	before := w.sleepers
+	w.sleepers = map[int]sleeper{}
+	for _, t := range j.blockedThreads() {
+		s, seen := before[t.ID]
+		killed = killed || t.dying()
+		if !seen && !t.dying() && j.IsCache(t.ID) {
+			continue
+		}
+		if !seen || t.sleeps > s.sleeps+wakesInOneCall {
+			s = sleeper{sleeps: t.sleeps}
+		}
+		s.waited += Tick
+		w.sleepers[t.ID], longest = s, max(longest, s.waited)
+	}
+	return longest, killed
+}
+
+// silent returns the connections that have calls and no heartbeat, and those that have been so for Patience.
+func (w *Watch) silent(suspended func() bool) (silent, overdue []*MountProcess) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.mountProcesses = slices.DeleteFunc(w.mountProcesses, func(f *watched) bool {
+		if f.Gone() {
+			Message{Files: f.Files()}.Close()
+			return true
+		}
+		f.waited += Tick
+		if pulse := head(f.Pulse); pulse != f.pulse || head(f.Waiting) == "0\n" || suspended() {
+			f.pulse, f.waited = pulse, 0
+		}
+		if f.waited > lateBeat {
+			silent = append(silent, f.MountProcess)
+		}
+		if f.waited >= Patience {
+			overdue = append(overdue, f.MountProcess)
+		}
+		return false
+	})
+	return silent, overdue
+}
+
+// head opens f again, since a file of fusectl can be read only once.
+func head(f *os.File) string {
+	data, _ := os.ReadFile(ByDescriptor(f)) // which counts as a wait
+	return string(data)
+}
+
+// ByDescriptor returns a path that leads straight to an open file.
+func ByDescriptor(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
