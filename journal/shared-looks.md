@@ -62,7 +62,10 @@ The last row is a price. It is paid because the looks of a large round are sprea
 
 ## Where the targets are missed
 
-The full size was not run here. Four times these figures is 156,000 operations for a target of 140,000, 54,000 for 51,000, and 49,600 in an unchanged save for 50,000.
+[At full size](../docs/figures.md#software-from-live-storage-on-one-machine), in turn with 57faf446, a first launch takes 161,000 operations for a target of 140,000, and 1.39 times the floor for 1.15. A second takes 57,500 for 51,000, and 1.35 times.
+That build was c7300c79 with [the renames](one-vocabulary.md). The slowest call of a first launch rose from 0.3 s to 0.5 or 0.6, and the root's RAM in a second by about 45 MiB.
+Storage served 1,770 to 1,840 operations a second in a first launch and 1,920 to 1,970 in a second, and the cores were 60 to 75% idle. Ranks spent about 70% of their time in opens, of which the slowest 1% took 42 ms in a first launch. So both wait for storage, and only fewer operations will help.
+An unchanged save was not run at full size. Four times its figure is 49,600, for 50,000. The rest of this section counts 10,000 files.
 
 - **A first launch** has about 33,300 operations that are no looks. Of its 5,700 looks, **3,400 follow the 1,000 stats of large files' chunks**, which join no round. Guesses take 1,300, and what ranks wait for or is fetched ahead 1,700; some are shared.
 - **A second launch** has about 11,900 that are no looks, which is already 47,700 at full size. Of its 1,650 looks, 600 are for directories and 950 for checks. Second stats of hurried checks fell to 31: ranks now wait at a round, behind the prover.
