@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -60,8 +61,10 @@ func TestAFirstUseGetsNoInventedNameOrKind(t *testing.T) {
 	assert.Equal(t, "missing\nshared/storage\n", c.stdout)
 }
 
-// The test centre's machines share their top directory, so this gives n4 a copy.
-const n4HasItsOwnTop = `CENTRE_PREPARE=on n4 sh -ec 'mount --make-private /; mount --make-private /tmp; mount --mkdir -t tmpfs -o mode=755 --make-unbindable none /tmp/top
+// The test centre's machines share their top directory, so this gives one of them a copy.
+func withItsOwnTop(node string) string { return "CENTRE_PREPARE=on " + node + " " + copyTop }
+
+const copyTop = `sh -ec 'mount --make-private /; mount --make-private /tmp; mount --mkdir -t tmpfs -o mode=755 --make-unbindable none /tmp/top
 for d in /*; do if [ -L $d ] || [ $d = /etc ]; then cp -a $d /tmp/top; else mount --mkdir --rbind $d /tmp/top$d; fi; done
 cd /tmp/top; mkdir old; pivot_root . old; mount --make-rprivate /old; umount --lazy /old; mount --make-shared /'`
 
@@ -72,8 +75,26 @@ cat >job <<'JOB'
 #!/bin/sh
 for node in n4 n1 n4; do ssh $node 'test -e /treecache/unlisted/input; echo $?'; done
 JOB
-batch -N4 job`, "treecache", n4HasItsOwnTop)
+batch -N4 job`, "treecache", withItsOwnTop("n4"))
 	assert.Equal(t, "0\n0\n0\n", c.stdout)
+}
+
+func TestStorageThatTheFirstNodeLacksIsNotMissingOnANodeThatHasIt(t *testing.T) {
+	c := inCentre(t, `mkdir -p /far/data /bare disk; touch disk/input; on n1 mkdir /bare
+for point in /far/data /bare; do on n2 bindfs /shared/disk $point; done
+cat >job <<'JOB'
+#!/bin/sh
+cat /treecache/shared/storage/env/data
+ssh n2 "ls /treecache | grep -x shared; cat /treecache/nope /treecache/shared/storage/nope $* 2>&1 | sed 's/.*: //'"
+JOB
+batch -N2 job
+for point in /far/data /bare; do
+	as-user sbatch --quiet --wait -N2 --output=out job /treecache$point/input || echo failed
+	cat out >&2
+done`, "treecache", withItsOwnTop("n1"))
+	assert.Equal(t, "cached\nshared\n"+strings.Repeat("No such file or directory\n", 2)+"failed\nfailed\n", c.stdout)
+	assert.Contains(t, c.stderr, `the storage of "/far/data" was not mounted when and where the job was planned`)
+	assert.Contains(t, c.stderr, `a rank could not read "/bare/input"`)
 }
 
 func TestAHeterogeneousJobIsRefusedTheAutomaticCache(t *testing.T) {

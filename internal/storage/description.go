@@ -27,16 +27,22 @@ func describe(table mountTable, flaws map[string]string) description {
 	return d
 }
 
-// Undescribed returns the points at which this machine has a mount within the job's storage, and the
-// planner had none. encoded is the Pinned of the job's Config.
-func Undescribed(encoded []byte) (points []string) {
+// Undescribed returns the points at which this machine has a mount and the planner had none: those inside
+// the job's storage, and those of other shared storage. encoded is the Pinned of the job's Config.
+func Undescribed(encoded []byte) (inside, outside []string) {
 	table, _ := readMounts() // then none is known
-	for point, m := range decodePinned(encoded).apply(table, table) {
+	d := decodePinned(encoded).description
+	for point, m := range d.apply(table, table) {
 		if m.late {
-			points = append(points, point)
+			inside = append(inside, point)
 		}
 	}
-	return points
+	for point := range describe(table, nil).storage {
+		if d.storage[point] == nil && d.around(point) == nil {
+			outside = append(outside, point)
+		}
+	}
+	return inside, outside
 }
 
 // Lacks reports whether name is on storage of the job's that this machine has never had. So may

@@ -364,7 +364,9 @@ func TestMountThatIsMadeDuringTheJobIsNotServed(t *testing.T) {
 		_, err := j.read("d/set/a")
 		assertPassing(t, err)
 		if s.server != nil { // the job's description says what shared storage holds
-			assert.Contains(t, Undescribed(j.config.Pinned), s.top+"/d/set")
+			inside, outside := Undescribed(j.config.Pinned)
+			assert.Contains(t, inside, s.top+"/d/set")
+			assert.NotContains(t, outside, s.top+"/d/set")
 			j.changeRoot()
 			j.impatient()
 			_, err = j.read("d/set/a")
