@@ -16,3 +16,7 @@ So the variables of such a task were compared with those of one that was meant f
 An `srun` on a login node could ask the job's nodes for their covers, by `sbcast`. That was not built, since every step of every job would wait for it. [A SPANK plugin](../holder.md#a-working-directory-in-the-cache) would mend both.
 
 **Open again.** An independent tester (a model) ran the script, which showed both kinds, and does not agree that the first is a limit. [A `cli_filter.lua`](site-step-runs-briefly-in-tmp.md) refused an `srun` with both `--prolog` and `--epilog`, in a job and on the login node (one run each). It does not help the second kind.
+
+**A third reader** (a model) [found that the filter needs a plugin in `slurm.conf`](site-step-runs-briefly-in-tmp.md), which the issue rules out. A script named `srun`, first on `PATH`, refused the first kind on a job's node before any task ran, and let the same step run on a shared node (one run each).
+It was not built: a call by the full path still ran in `/tmp` and exited 0, and every step of every job would go through it.
+The row stays open, since two things within the rule are untried: such a wrapper in `srun`'s own place, and the question by `sbcast` from a login node.

@@ -30,3 +30,19 @@ A centre with no containers can stop both by the packaged `TaskProlog`. A SPANK 
 **Open again.** An independent tester (a model) ran the script, which showed the bug, and does not agree that it is a limit. With `CliFilterPlugins=lua`, a `cli_filter.lua` of six lines refused a working directory under `/treecache`.
 `sbatch --wait` and `srun` then exited 1 before any task ran (one run each, on Slurm 22.05).
 It was not built: it needs Slurm's Lua plugin, a centre has only one such file, and the trial also refuses jobs on shared nodes, which can enter that directory.
+
+**A third reader** (a model) tried more on Slurm 24.11, one run each unless it says otherwise. The issue's rule is to build no Slurm plugin.
+
+| attempt | result |
+|---|---|
+| `cli_filter.lua` with no `CliFilterPlugins=lua` | It is never run. So it needs a plugin in `slurm.conf`, and is outside the rule. |
+| with that line, refusing only where the node has a site helper's record | Exact for an `srun` on a job's node: four jobs with whole nodes were refused, and one on a shared node ran in its directory. |
+| the same for `sbatch` | It cannot be exact. `-n1` shared its node and `-n2` filled it and had a cache, which only the allocation decides. |
+| a `PrologSlurmctld` that fails, with `--no-requeue` | CANCELLED, and `sbatch --wait` exits 0. |
+| an `SrunProlog` that sends `srun` QUIT, HUP, INT, USR1, ALRM or PIPE, twice | The task ran and `srun` exited 0, in 12 runs of 12. |
+| a script named `srun`, first on `PATH`, with the filter's test | Exact on a job's node, and no task runs. `/usr/bin/srun` passes it by, and every step of every job would go through it. |
+| from the prolog, as the user: set `Requeue=1`, `scontrol requeue`, then set `StdIn` to a file that cannot be opened, and `StartTime=now+3` | **The script never runs, the job is FAILED, and `sbatch --wait` exits 1** after 10 s, also with `--no-requeue`. The node stays idle. |
+
+**Why it stays open.** The last two need no plugin, so this is no limit. Neither was built.
+The requeued job must queue again for all its nodes only to fail, where now it is cancelled at once. It was tried on one node, and its output file was not made, so it did not say why.
+Left to try: to shrink that job before its second start, and to do this on several nodes, whose prologs run at once.
