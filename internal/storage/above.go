@@ -132,7 +132,7 @@ func (k *wayCheck) checkBelow(ctx context.Context, d *wayDir) {
 	checking.Wait()
 }
 
-// stayed fails unless d has stayed in its parent. If so, it becomes the witness of a parent that has none.
+// stayed fails unless d has stayed in its parent, but for a doubt that it notes. If so, it becomes the witness of a parent that has none.
 func (k *wayCheck) stayed(ctx context.Context, d *wayDir) error {
 	if err := k.room.Acquire(ctx, 1); err != nil {
 		return err
@@ -165,8 +165,13 @@ func (k *wayCheck) stayed(ctx context.Context, d *wayDir) error {
 			break
 		}
 	}
-	if !k.old(d.mount, last.Ctime) && (k.looksMoved(dir, last) || k.forAll().leadsElsewhere(dir)) {
-		return changed(d.dir)
+	if !k.old(d.mount, last.Ctime) {
+		if k.looksMoved(dir, last) || k.forAll().leadsElsewhere(dir) {
+			return changed(d.dir)
+		}
+		if err := k.noteDoubt(ctx, d, parent, last); err != nil {
+			return err
+		}
 	}
 	if k.old(d.mount, dir.seen.Ctime) {
 		parent.witness.CompareAndSwap(nil, &witness{dir.path, dir.seen.Ctime})

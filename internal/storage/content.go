@@ -68,6 +68,9 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 		return err
 	case st.Ctime != file.Ctime || st.Size != file.Size:
 		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
+	case c.MayHaveMoved(c.wayToContent(h), h.openedBy(c.began)):
+		c.handles.forget(h) // the server may have opened another tree's file for it
+		return hopeless{ErrUnvalidated}
 	case isDenial(readErr):
 		return c.denial(path, h, file, unix.R_OK)
 	case readErr != nil:
@@ -79,10 +82,18 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 // settledInPlace is settled, but also fails unless the way to h holds.
 func (c *call) settledInPlace(h *handle) (stat, error) {
 	st, err := c.settled(h)
-	if err == nil && !slices.Contains(c.config.Checked, h.path) {
-		err = c.checkWay(c.wayTo(h.mount, h.path))
+	if err == nil {
+		err = c.checkWay(c.wayToContent(h))
 	}
 	return st, err
+}
+
+// wayToContent returns the Way of what is read from h.
+func (r *Reader) wayToContent(h *handle) Way {
+	if slices.Contains(r.config.Checked, h.path) {
+		return Way{}
+	}
+	return r.wayTo(h.mount, h.path)
 }
 
 // forAll returns a call for a stat that serves other calls too, and so outlives this one's context.

@@ -61,6 +61,9 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 		q.retrying = true
 		return err
 	})
+	if errors.Is(err, ErrUnvalidated) {
+		r.forgetFile(req.Path)
+	}
 	if ruledOut && errors.Is(err, unix.ESTALE) { // it has been made since
 		err = missing(req.Path)
 	}

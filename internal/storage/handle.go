@@ -37,8 +37,9 @@ type handle struct {
 	// used is when a file's handle was last taken from the cache, whose lock guards it.
 	used time.Time
 
-	mu     sync.Mutex // guards dataFD
+	mu     sync.Mutex // guards dataFD and opened
 	dataFD int        // open for reading, or -1
+	opened time.Time  // just before dataFD was
 }
 
 // is reports whether h is the inode that e describes.
@@ -73,6 +74,7 @@ func (h *handle) data() (int, error) {
 	if h.dataFD >= 0 {
 		return h.dataFD, nil
 	}
+	h.opened = time.Now()
 	const flags = unix.O_RDONLY | unix.O_CLOEXEC
 	var err error
 	if h.mount.class == local {
@@ -90,6 +92,16 @@ func (h *handle) data() (int, error) {
 	_ = unix.Fadvise(h.dataFD, 0, 0, unix.FADV_DONTNEED)
 	_ = unix.Fadvise(h.dataFD, 0, 0, unix.FADV_RANDOM)
 	return h.dataFD, nil
+}
+
+// openedBy returns when h was opened for reading, or t if that is earlier or it is not open.
+func (h *handle) openedBy(t time.Time) time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.dataFD < 0 {
+		return t
+	}
+	return earlier(h.opened, t)
 }
 
 // A handleCache keeps recently used handles that are known to be the snapshot's

@@ -218,13 +218,17 @@ func (p pinned) lagOf(m *mount) time.Duration {
 func (r *Reader) old(m *mount, t item.Timestamp) bool { return r.pinning || r.beforeInstant(m, t) }
 
 // beforeInstant is old even for a Planner's Reader.
-// Unless m has shown fractions, a stamp without one may have been cut down from any
-// time in its second.
 func (r *Reader) beforeInstant(m *mount, t item.Timestamp) bool {
+	return r.stamped(m, t).Add(m.coarseness(t)).Before(r.config.Instant)
+}
+
+// coarseness returns the most that m has cut off t. Unless m has shown fractions, a stamp
+// without one may have been cut down from any time in its second.
+func (m *mount) coarseness(t item.Timestamp) time.Duration {
 	if t.Nsec == 0 && !m.fractions.Load() {
-		t.Nsec = 1e9 - 1
+		return time.Second - 1
 	}
-	return r.stamped(m, t).Before(r.config.Instant)
+	return 0
 }
 
 // AwaitClock returns once the kernel's coarse clock has reached t. That is the

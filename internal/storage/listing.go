@@ -170,7 +170,8 @@ func (l *lister) flush(h *handle) error {
 	if st, err := l.fresh(h); isGone(err) {
 		return err
 	} else if err == nil {
-		if err := cmp.Or(l.unchanged(h, st), l.checkWay(l.wayTo(h.mount, l.path))); err != nil {
+		way := l.wayTo(h.mount, l.path)
+		if err := cmp.Or(l.unchanged(h, st), l.checkWay(way), l.undoubted(way, l.began)); err != nil {
 			return err
 		}
 		if err := l.Emit(l.gathered(), l.reached); err != nil {

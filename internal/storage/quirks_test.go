@@ -46,6 +46,8 @@ type quirks struct {
 	hooks hooks
 	// beforeStat, if set, is told of each forced stat before that is answered, and may hold it up.
 	beforeStat atomic.Pointer[func(ino uint64)]
+	// aroundNextOpen, if set, is left to make the next open of a file.
+	aroundNextOpen atomic.Pointer[func(open func())]
 
 	statFailuresAfterRead         atomic.Int64
 	statFailures, lostReads       atomic.Int64
@@ -182,6 +184,11 @@ func (f quirkyFS) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 	}
 	in.Flags &^= syscall.O_DIRECT
 	defer func() { out.OpenFlags, out.BackingID = f.openFlags(), 0 }()
+	if around := f.aroundNextOpen.Swap(nil); around != nil {
+		var status fuse.Status
+		(*around)(func() { status = f.RawFileSystem.Open(cancel, in, out) })
+		return status
+	}
 	return f.RawFileSystem.Open(cancel, in, out)
 }
 

@@ -29,7 +29,7 @@ var ErrNothingRead = errors.New("nothing was read")
 var ErrUnanswered = errors.New("storage may have sent it")
 
 // ErrUnvalidated is wrapped by a passing failure for which storage delivered something, and then
-// showed that it had lost track of the path. Another fetch may succeed at once.
+// showed that it had, or may have, lost track of the path. Another fetch may succeed at once.
 var ErrUnvalidated = errors.New("what it gave could not be proved")
 
 // A Config describes the snapshot that a Reader serves.
@@ -70,6 +70,7 @@ type Reader struct {
 	handles  *handleCache
 	pinned   pinned
 	underway underway
+	doubts   doubts
 	// Calls take turns at walking to one path, and at each step of any walk.
 	opening, stepping singleflight.Group
 	// pinning marks a Planner's Reader, for which all that is there now is old.
@@ -92,6 +93,7 @@ func NewReader(config Config) *Reader {
 		mounts:   watchMounts(pinned.description),
 		handles:  newHandleCache(),
 		pinned:   pinned,
+		doubts:   doubts{byWay: map[Way]doubt{}},
 	}
 	if config.Removals == nil {
 		r.config.Removals = new(ownRemovals)
@@ -117,6 +119,8 @@ type call struct {
 	*Reader
 	ctx  context.Context
 	what item.Key
+	// began is before its first attempt.
+	began time.Time
 	// delivered says that storage has given content, names or a miss.
 	delivered bool
 	// unanswered says that a request for those has failed, and has not been made again.
@@ -166,6 +170,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 	}
 	if err == nil {
 		defer c.underway.enter(&c.progress, what)()
+		c.began = time.Now()
 		err = retry(c.withWay(attempt))
 	}
 	if err == nil || item.IsRefusal(err) {

@@ -79,8 +79,16 @@ func (c *call) withWay(attempt func() error) func() error {
 		if errors.Is(verdict, ErrUnchecked) {
 			verdict = c.checkWay(c.way)
 		}
-		return cmp.Or(verdict, err)
+		return cmp.Or(verdict, c.undoubted(c.way, c.began), err)
 	}
+}
+
+// undoubted ends the call if its way, which has been checked, may have moved during a read that began then.
+func (c *call) undoubted(way Way, began time.Time) error {
+	if c.MayHaveMoved(way, began) {
+		return hopeless{ErrUnvalidated}
+	}
+	return nil
 }
 
 // A Round is one check of many Ways, which share their looks.
@@ -95,6 +103,7 @@ type Round struct {
 }
 
 // Check makes a round's looks, and returns the verdict on each of its Ways. That is nil, a refusal, or a passing failure.
+// After nil, an answer still has to pass MayHaveMoved.
 func (r *Reader) Check(ctx context.Context, round Round) (verdict func(Way) error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

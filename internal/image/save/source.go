@@ -39,7 +39,7 @@ func newSource(ctx context.Context, dir string, pins []string, s Storage, progre
 	src := &source{
 		Reader: storage.NewReader(config),
 		dir:    dir, instant: config.Instant, limits: s, progress: progress, buffers: make(chan []byte, s.Calls),
-		unchecked: unchecked{ways: map[storage.Way]bool{}},
+		unchecked: unchecked{ways: map[storage.Way]time.Time{}},
 	}
 	for range s.Calls {
 		src.buffers <- storage.NewBuffer()
@@ -56,7 +56,7 @@ func (s *source) ask(name string, call func(buf []byte) (item.Answer, error)) (i
 	if err == nil {
 		err = a.Err()
 	}
-	if errors.Is(err, syscall.ESTALE) {
+	if errors.Is(err, syscall.ESTALE) || errors.Is(err, storage.ErrUnvalidated) {
 		return a, s.changed(name)
 	}
 	a.Body = bytes.Clone(a.Body)

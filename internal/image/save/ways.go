@@ -19,10 +19,10 @@ import (
 // roundEvery is the pause between rounds. One at the end would do, but for a directory that is swapped and then gains a name, which hides the swap.
 const roundEvery = time.Second
 
-// unchecked holds the ways of the answers that no round has covered.
+// unchecked holds the ways of the answers that no round has covered, each with a time before the first of their reads.
 type unchecked struct {
 	mu   sync.Mutex // guards ways
-	ways map[storage.Way]bool
+	ways map[storage.Way]time.Time
 
 	checking sync.Mutex // is held during a round, and guards failure
 	failure  error
@@ -30,10 +30,13 @@ type unchecked struct {
 
 // checkLater has the ways of calls under the returned context left to checkWays.
 func (s *source) checkLater(ctx context.Context) context.Context {
+	began := time.Now()
 	return storage.WithChecker(ctx, func(way storage.Way, _ int) error {
 		s.unchecked.mu.Lock()
 		defer s.unchecked.mu.Unlock()
-		s.unchecked.ways[way] = true
+		if first, ok := s.unchecked.ways[way]; !ok || began.Before(first) {
+			s.unchecked.ways[way] = began
+		}
 		return nil
 	})
 }
@@ -51,16 +54,16 @@ func (s *source) checkWays(ctx context.Context) error {
 	u.checking.Lock()
 	defer u.checking.Unlock()
 	u.mu.Lock()
-	ways := slices.Collect(maps.Keys(u.ways))
+	ways := maps.Clone(u.ways)
 	clear(u.ways)
 	u.mu.Unlock()
-	verdict := s.Check(ctx, storage.Round{Ways: ways, AtOnce: s.limits.Calls, Patience: time.Hour})
-	for _, way := range ways {
+	verdict := s.Check(ctx, storage.Round{Ways: slices.Collect(maps.Keys(ways)), AtOnce: s.limits.Calls, Patience: time.Hour})
+	for way, began := range ways {
 		if u.failure != nil || ctx.Err() != nil {
 			break
 		}
 		u.failure = s.Settle(ctx, way, verdict(way))
-		if errors.Is(u.failure, syscall.ESTALE) {
+		if errors.Is(u.failure, syscall.ESTALE) || s.MayHaveMoved(way, began) {
 			u.failure = s.changed(way.Dir())
 		}
 	}
