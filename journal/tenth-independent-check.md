@@ -2,7 +2,7 @@
 
 A tester (a model) who wrote none of the changes since 57faf446 checked the promises with new seeds. The aim was [the rounds of looks](shared-looks.md), for which the root's answers now wait.
 
-In 39 launches with 547 faults and 3.3 million calls, **one file was served with wrong bytes**. [That bug](bugs/output-then-rollback-mixes.md) is open, and 57faf446 has it too.
+In 39 launches with 547 faults and 3.3 million calls, **one file was served with wrong bytes**. [That bug](bugs/output-then-rollback-mixes.md) has since been fixed, and 57faf446 has it too.
 No call gave a false `ENOENT`, wrote, or took over 26.2 s. Nothing was fetched more than three times. Nothing was found that the rounds brought.
 
 ## What is promised
