@@ -2,12 +2,15 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 // awaitLaterStamps returns once no clock or stamp can mistake what follows for what came before.
@@ -123,4 +126,27 @@ func TestOutputDuringAReadCostsNoSecondFetch(t *testing.T) {
 			j.gives("me/run/in/a", large)
 		})
 	}
+}
+
+func TestAListingEmitsNoRunAfterADirectoryAboveItMayHaveMoved(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	for i := range 1500 {
+		s.write(fmt.Sprint("data/tables/", i), "")
+	}
+	j := s.start("data")
+	dir := j.stat("data/tables")
+	s.write("data/log", "")
+	j.awaitLaterStamps(q)
+	runs := 0
+	_, err := j.ListingInRuns(t.Context(), j.abs("data/tables"), dir, Runs{Emit: func(item.Dirents, Bookmark) error {
+		if runs++; runs == 1 {
+			s.rename("data", "old")
+			s.rename("old", "data")
+		}
+		return nil
+	}})
+	require.ErrorIs(t, err, ErrUnvalidated)
+	assert.Equal(t, 1, runs)
 }

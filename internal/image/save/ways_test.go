@@ -1,16 +1,19 @@
 package save
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -46,4 +49,22 @@ func TestNothingIsSavedOrComparedFromBelowADirectoryThatWasMovedAndPutBack(t *te
 			require.ErrorContains(t, try(s, f), "changed while the tree was being read")
 		})
 	}
+}
+
+func TestARoundFailsASaveIfADirectoryThatHasGainedANameWasMovedAndPutBack(t *testing.T) {
+	disk := newSite(t, map[string][]byte{"data/env/a": []byte("v1")})
+	s := disk.served(standin.Config{})
+	ctx, stopRounds := context.WithCancel(t.Context())
+	stopRounds() // the test makes the only one
+	src := newSource(ctx, s.at("data/env"), []string{s.at("data/env")}, unlimited, new(Progress))
+	defer src.Close()
+	top, err := src.pin(t.Context(), src.dir)
+	require.NoError(t, err)
+	_, _, err = src.entry(t.Context(), storage.EntryRequest{Path: s.at("data/env/a"), Parent: top, Inline: true})
+	require.NoError(t, err)
+
+	disk.write("data/log", nil)
+	require.NoError(t, storage.AwaitClock(t.Context(), time.Now().Add(time.Second))) // so that the name does not explain the move's stamp
+	require.NoError(t, errors.Join(os.Rename(disk.at("data"), disk.at("old")), os.Rename(disk.at("old"), disk.at("data"))))
+	require.ErrorContains(t, src.checkWays(t.Context()), "changed while the tree was being read")
 }

@@ -272,9 +272,10 @@ func (fs *fileSystem) fail(q question, err error) fuse.Status {
 	}
 	if !q.byWarmer {
 		fs.beforeWait() // looking at the caller takes a while
-		due := fs.history.callBegan(q, 0).Add(fs.Patience * 28 / 25)
+		began := fs.history.callBegan(q, 0)
+		due := began.Add(fs.Patience * 28 / 25)
 		q.caller = fs.callers.find(q.caller)
-		withheld := errno(err) == syscall.EACCES && fs.Withholds != nil && fs.Withholds(q.file())
+		withheld := errno(err) == syscall.EACCES && fs.withholds(q.file(), time.Until(began.Add(fs.Patience)))
 		if (withheld || errno(err) == syscall.ESTALE) && q.name != "" && q.caller.call().writes() {
 			return fuse.EROFS // which is the answer whatever the file was at the instant
 		}
@@ -284,6 +285,17 @@ func (fs *fileSystem) fail(q question, err error) fuse.Status {
 		fs.guard.failed(q, err, due)
 	}
 	return fuse.Status(errno(err))
+}
+
+// withholds is Withholds, which may ask storage. A denial that it does not confirm in time may be wrong.
+func (fs *fileSystem) withholds(file string, patience time.Duration) bool {
+	if fs.Withholds == nil {
+		return false
+	}
+	result := make(chan bool, 1)
+	go func() { result <- fs.Withholds(file) }()
+	withheld, answered := receiveAwake(result, max(patience, procPatience))
+	return withheld || !answered
 }
 
 // errno returns what a rank sees of err. A failure may wrap any errno, even the
