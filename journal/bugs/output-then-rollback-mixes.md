@@ -37,3 +37,5 @@ The first version dropped a descriptor only after a chunk. But an entry opens a 
 - A storage clock that falls behind by more than the skew after the launch has read it.
 
 **Tests.** `TestWhatIsReadDuringASwapIsFetchedAgainThoughTheDirectoryHasGainedAName`, and the others in `storage/doubt_test.go`. The script gave the old bytes and exit 0 in 4 of 4 runs, and the other version's in one run without the fix.
+
+**Check.** An independent tester (a model) got the old bytes from 4 of 4 swaps that met the open of a file of 4 or 40 MiB, two with `--software`, where 57faf446 gave wrong ones, added unit tests for saves and for listings in runs, and found that [copies above the input now fail right jobs](copies-above-input-spend-fetches.md).

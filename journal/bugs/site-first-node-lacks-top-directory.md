@@ -20,3 +20,5 @@ Case: `site-first-node-lacks-top-directory`. Status: fixed.
 **Cost.** A name that is missing inside such storage can give `EIO` too, since the lookup fails above it. Other misses and listings are as before, so [a listing still omits the mount](site-listing-omits-storage-that-root-lacks.md).
 
 **Test.** `TestStorageThatTheFirstNodeLacksIsNotMissingOnANodeThatHasIt`, whose case of a miss was seen to fail without the fix, and `TestOtherStorageIsServedIfTheRootHasItAndIsNeverMissing`.
+
+**Check.** An independent tester (a model) found that mounts which only the launching machine lacks are still served, but that the check of a denial waited for all 36 s that the node's storage was stopped; it now gives `EIO` at the deadline, after 25 s (`TestADenialThatHungStorageCannotConfirmIsNotBelieved`).
