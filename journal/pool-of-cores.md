@@ -79,6 +79,10 @@ Two that were made to fail there, as the user and as root, each failed the run.
 
 Repeated side by side, they passed 16 of 18, 22 of 25 subtests, 6 of 6 and 1 of 1, in the table's order from its second row. All five failures showed a `fork` or a thread refused at the limit on process IDs.
 
-## Not measured
+## The whole CI
 
-The whole CI was not timed with this change on a quiet machine. `tiny-caches` needs more than the 2,500 process IDs that these runs had, so it was not seen to pass on 8 cores.
+At cafb4970 it passed in 1,889 s on 32 cores with little else running, of which `e2e` took 1,254. That is over the aim of 25 minutes, and 57faf446 took about 1,300 s. `tiny-caches` passed on its 8 cores.
+
+An earlier run, beside much other work, failed `TestRealTrainingIsTheSameWithAndWithoutTheCache`. The job with **no cache** had its `srun` ended, with the message that SIGTERM or SIGHUP gives. The sender is unknown.
+Process IDs wrap often on such a machine, so a signal to a stale ID from outside the test is suspected, and not proven.
+Signals were traced in the next run, by the kernel's `signal_generate` event, and the failure did not recur.

@@ -63,7 +63,7 @@ The last row is a price. It is paid because the looks of a large round are sprea
 ## Where the targets are missed
 
 [At full size](../docs/figures.md#software-from-live-storage-on-one-machine), in turn with 57faf446, a first launch takes 161,000 operations for a target of 140,000, and 1.39 times the floor for 1.15. A second takes 57,500 for 51,000, and 1.35 times.
-That build was c7300c79 with [the renames](one-vocabulary.md). The slowest call of a first launch rose from 0.3 s to 0.5 or 0.6, and the root's RAM in a second by about 45 MiB.
+An earlier sitting, of c7300c79 with [the renames](one-vocabulary.md), gave 89.1, 90.7 and 88.3 s, and 29.8, 29.6 and 30.4 s. The rest of this paragraph is of that one. The slowest call of a first launch rose from 0.3 s to 0.5 or 0.6, and the root's RAM in a second by about 45 MiB.
 Storage served 1,770 to 1,840 operations a second in a first launch and 1,920 to 1,970 in a second, and the cores were 60 to 75% idle. Ranks spent about 70% of their time in opens, of which the slowest 1% took 42 ms in a first launch. So both wait for storage, and only fewer operations will help.
 An unchanged save was not run at full size. Four times its figure is 49,600, for 50,000. The rest of this section counts 10,000 files.
 
