@@ -97,6 +97,20 @@ done`, "treecache", withItsOwnTop("n1"))
 	assert.Contains(t, c.stderr, `a rank could not read "/bare/input"`)
 }
 
+func TestAListingNamesStorageThatTheFirstNodeLacks(t *testing.T) {
+	c := inCentre(t, `mkdir /data disk; touch disk/input; ln -s data /link; on n2 bindfs /shared/disk /data
+cat >job <<'JOB'
+#!/bin/sh
+cat /treecache/shared/storage/env/data
+ssh n2 "$1"
+JOB
+batch -N2 job 'ls /treecache | grep -x -e data -e link -e shared'
+as-user sbatch --quiet --wait -N2 --output=out job 'echo /treecache/d*/input' || echo failed
+cat out >&2`, "treecache", withItsOwnTop("n1"))
+	assert.Equal(t, "cached\ndata\nlink\nshared\nfailed\n", c.stdout)
+	assert.Contains(t, c.stderr, `the storage of "/data" was not mounted when and where the job was planned`)
+}
+
 func TestAHeterogeneousJobIsRefusedTheAutomaticCache(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		// Only the backfill scheduler starts such jobs.

@@ -63,10 +63,10 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	room := view.Room{Ahead: items.Memory() / aheadShare, Node: local.CacheSize, Job: status.Keepable(local.CacheSize, len(local.Spec.Nodes))}
 	rule := readahead.New(remembered, room, items.Crowded, helper.Paging(local.Spec, room.Job))
 	remembered.AwaitOpen()
-	inside, outside := storage.Undescribed(local.Spec.Pinned)
+	fence := storage.NewFence(lastFetches{remembered, items.IsLast, helper.ReadOnceStarted}, local.Spec.Pinned)
 	var live, root view.Node
 	if err := hold.outlast(func() (err error) {
-		live, err = view.LiveAhead(ctx, view.Fenced(lastFetches{remembered, items.IsLast, helper.ReadOnceStarted}, inside, outside), room, rule)
+		live, err = view.LiveAhead(ctx, fence, room, rule)
 		return err
 	}); err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
@@ -134,7 +134,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	options.LeavesStorage = func(dir, to string) bool { return mounts.LeavesStorage(dir, to, manyMachines) }
 	options.Withholds = func(file string) bool {
 		// A root that lacks storage which this machine has takes its path for a local one.
-		return mounts.Withholds(file, manyMachines) || job.WithinAny(file, outside) && unix.Access(file, unix.R_OK) == nil
+		return mounts.Withholds(file, manyMachines) || job.WithinAny(file, fence.Outside) && unix.Access(file, unix.R_OK) == nil
 	}
 	options.Unlocked = func(ctx context.Context, file string) error {
 		if isSaved(snapshots, file) || job.WithinAny(file, []string{job.RankDir, job.ScriptsDir}) {

@@ -27,24 +27,6 @@ func describe(table mountTable, flaws map[string]string) description {
 	return d
 }
 
-// Undescribed returns the points at which this machine has a mount and the planner had none: those inside
-// the job's storage, and those of other shared storage. encoded is the Pinned of the job's Config.
-func Undescribed(encoded []byte) (inside, outside []string) {
-	table, _ := readMounts() // then none is known
-	d := decodePinned(encoded).description
-	for point, m := range d.apply(table, table) {
-		if m.late {
-			inside = append(inside, point)
-		}
-	}
-	for point := range describe(table, nil).storage {
-		if d.storage[point] == nil && d.around(point) == nil {
-			outside = append(outside, point)
-		}
-	}
-	return inside, outside
-}
-
 // Lacks reports whether name is on storage of the job's that this machine has never had. So may
 // every node, if only the planner has it. It does not touch storage.
 func (r *Reader) Lacks(name string) bool {
@@ -136,7 +118,7 @@ func (d description) appendMounts(w wire.Writer) wire.Writer {
 func readDescription(r *wire.Reader) description {
 	d := description{map[string]*mount{}, map[string]string{}}
 	for range r.Count() {
-		m := &mount{point: r.Text(), fsType: r.Text(), origin: r.Text()}
+		m := &mount{point: r.Text(), fsType: r.Text(), origin: r.Text(), class: shared}
 		d.storage[m.point] = m
 	}
 	for range r.Count() {

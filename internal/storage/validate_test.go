@@ -364,9 +364,9 @@ func TestMountThatIsMadeDuringTheJobIsNotServed(t *testing.T) {
 		_, err := j.read("d/set/a")
 		assertPassing(t, err)
 		if s.server != nil { // the job's description says what shared storage holds
-			inside, outside := Undescribed(j.config.Pinned)
-			assert.Contains(t, inside, s.top+"/d/set")
-			assert.NotContains(t, outside, s.top+"/d/set")
+			fence := NewFence(nil, j.config.Pinned)
+			assert.Contains(t, fence.inside, s.top+"/d/set")
+			assert.NotContains(t, fence.Outside, s.top+"/d/set")
 			j.changeRoot()
 			j.impatient()
 			_, err = j.read("d/set/a")

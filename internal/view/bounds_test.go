@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -22,30 +21,4 @@ func TestADirectoryThatListingsHideIsAskedForByName(t *testing.T) {
 	_, err := f.open(t, "/d").Lookup(t.Context(), ".snapshot")
 	assert.ErrorIs(t, err, syscall.ENOENT)
 	assert.Contains(t, f.asked, item.EntryOf("/d/.snapshot"))
-}
-
-func TestOtherStorageIsServedIfTheRootHasItAndIsNeverMissing(t *testing.T) {
-	items := Fenced(newFake().file("/scratch/input", nil), nil, []string{"/scratch", "/far/data"})
-	_, err := items.Entry(t.Context(), "/scratch/input")
-	require.NoError(t, err)
-	for _, path := range []string{"/scratch/nope", "/fa", "/far/other"} {
-		_, err = items.Entry(t.Context(), path)
-		assert.ErrorIs(t, err, syscall.ENOENT, path)
-	}
-	for _, path := range []string{"/far", "/far/data"} {
-		_, err = items.Entry(t.Context(), path)
-		assert.ErrorContains(t, err, `"/far/data" was not mounted`)
-		assert.False(t, item.IsRefusal(err))
-	}
-}
-
-func TestStorageThatThePlannerLackedIsAnErrorAndNotEmpty(t *testing.T) {
-	f := newFake().file("/proj/other", nil).put("/proj/data", item.Entry{Mode: syscall.S_IFDIR})
-	top, err := Live(t.Context(), Fenced(f, []string{"/proj/data"}, nil))
-	require.NoError(t, err)
-	_, err = Resolve(t.Context(), top, "/proj/other")
-	require.NoError(t, err)
-	_, err = Resolve(t.Context(), top, "/proj/data/part")
-	assert.ErrorContains(t, err, "was not mounted")
-	assert.False(t, item.IsRefusal(err))
 }
