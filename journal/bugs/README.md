@@ -962,6 +962,6 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`lock-takes-other-links-error`](lock-takes-other-links-error.md) | A shared lock on an unchanged file gives ESTALE because the directory of another hard link to it was renamed |
 | fixed | [`trap-denies-other-nodes-storage`](trap-denies-other-nodes-storage.md) | Before a job's cache had started, one node found no file that the others had |
 | fixed | [`site-first-node-lacks-top-directory`](site-first-node-lacks-top-directory.md) | If a job's first node lacked a top-level directory, its storage looked missing on every node |
-| open | [`site-listing-omits-storage-that-root-lacks`](site-listing-omits-storage-that-root-lacks.md) | A listing above storage omits a mount that the root node lacks |
+| fixed | [`site-listing-omits-storage-that-root-lacks`](site-listing-omits-storage-that-root-lacks.md) | A listing above storage omits a mount that the root node lacks |
 | fixed | [`output-then-rollback-mixes`](output-then-rollback-mixes.md) | A directory that has gained a name, and is later swapped and put back during a read, gives the other version's bytes |
 | open | [`copies-above-input-spend-fetches`](copies-above-input-spend-fetches.md) | Copies into a directory above the input use up its fetches, and fail saves |

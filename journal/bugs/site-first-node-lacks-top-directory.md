@@ -17,7 +17,7 @@ Case: `site-first-node-lacks-top-directory`. Status: fixed.
 | disbelieve only a miss | The new test passed, but the tester's script still showed the bug: its answer was `EACCES`, which `test -e` hides. |
 | disbelieve a miss and a denial | Kept. The script was right in one run of one. |
 
-**Cost.** A name that is missing inside such storage can give `EIO` too, since the lookup fails above it. Other misses and listings are as before, so [a listing still omits the mount](site-listing-omits-storage-that-root-lacks.md).
+**Cost.** A name that is missing inside such storage can give `EIO` too, since the lookup fails above it. Other misses are as before. [Listings were mended later](site-listing-omits-storage-that-root-lacks.md).
 
 **Test.** `TestStorageThatTheFirstNodeLacksIsNotMissingOnANodeThatHasIt`, whose case of a miss was seen to fail without the fix, and `TestOtherStorageIsServedIfTheRootHasItAndIsNeverMissing`.
 
