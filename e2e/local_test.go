@@ -273,7 +273,7 @@ func TestStatusListsEveryNode(t *testing.T) {
 	}
 	assert.Equal(t, []any{4.0}, rootDescendants)
 	assert.Contains(t, treecache(t, "status", "--dir", c.state).ok(t), "5 of 5 nodes up")
-	assert.Contains(t, treecache(t, "status", "--dir", c.state, "--prometheus").ok(t), "\ntreecache_nodes_up 5\n")
+	assert.Regexp(t, `\ntreecache_nodes_up\{job_id="",uid="\d+"\} 5\n`, treecache(t, "status", "--dir", c.state, "--prometheus").ok(t))
 }
 
 func TestJobTooLargeForTheMachineIsRefused(t *testing.T) {

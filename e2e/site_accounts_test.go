@@ -47,7 +47,7 @@ func TestStatusFindsAJobByItsNumberForItsUserAndRoot(t *testing.T) {
 	c := inCentre(t, ownCacheSetUp+`allocate
 as-user treecache status --job 1 || true
 as-user ssh n2 bin/look >/dev/null
-ready() { as-user treecache status --job 1 --prometheus | grep -q 'nodes_up.* 4$'; }
+ready() { as-user treecache status --job 1 --prometheus | grep -qx 'treecache_nodes_up{job_id="1",uid="4242"} 4'; }
 await ready
 as-user treecache status --job 1 --json >users
 treecache status --job 1 --json >roots

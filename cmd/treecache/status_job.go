@@ -42,6 +42,7 @@ type numberedJob string
 
 func (j numberedJob) Summary(ctx context.Context) (s status.Summary, err error) {
 	err = j.ask(ctx, launch.SummaryCommand, &s)
+	s.Owner.Job = string(j) // a site starts a job's nodes without the scheduler's variables
 	return s, err
 }
 

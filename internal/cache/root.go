@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/root/remember"
@@ -71,7 +73,9 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 		case protocol.OpSummary:
 			own := h.status()
 			own.Root = own.Root && string(request) == strconv.Itoa(own.Node)
-			body = jsonLine(own.Summary())
+			summary := own.Summary()
+			summary.Owner = status.Owner{Job: job.SchedulersJob(os.Environ()), UID: os.Getuid()}
+			body = jsonLine(summary)
 		case protocol.OpLatest:
 			body = h.askMountProcess(op)
 		case protocol.OpOrder:

@@ -10,13 +10,14 @@ import (
 // totals, so their number does not grow with its nodes.
 func (s Summary) Prometheus() string {
 	var out strings.Builder
+	labels := fmt.Sprintf(`{job_id=%q,uid="%d"}`, s.Owner.Job, s.Owner.UID) // Prometheus sets a label "job" itself
 	metric := func(name string, value float64, help string) {
 		kind := "gauge"
 		if strings.HasSuffix(name, "_total") {
 			kind = "counter"
 		}
-		fmt.Fprintf(&out, "# HELP treecache_%[1]s %[2]s\n# TYPE treecache_%[1]s %[3]s\ntreecache_%[1]s %[4]s\n",
-			name, help, kind, strconv.FormatFloat(value, 'f', -1, 64))
+		fmt.Fprintf(&out, "# HELP treecache_%[1]s %[2]s\n# TYPE treecache_%[1]s %[3]s\ntreecache_%[1]s%[4]s %[5]s\n",
+			name, help, kind, labels, strconv.FormatFloat(value, 'f', -1, 64))
 	}
 	r, c, st := s.Ranks, s.Caches, s.Storage
 	metric("nodes", float64(s.Nodes), "Nodes in the job.")

@@ -9,6 +9,8 @@ import (
 
 // A Summary is a Job boiled down to a size that does not grow with its nodes.
 type Summary struct {
+	Owner Owner `json:"owner"`
+
 	Nodes int `json:"nodes"`
 	Up    int `json:"nodes_up"`
 	// Down holds the first few of the nodes that did not answer.
@@ -24,6 +26,13 @@ type Summary struct {
 	Storage Storage `json:"storage"`
 	// Problems holds the errors that ranks were given, the most widespread first.
 	Problems []Problem `json:"problems"`
+}
+
+// An Owner tells one cache on a cluster from the others.
+type Owner struct {
+	// Job is the scheduler's ID of the job, or "" outside one.
+	Job string `json:"job"`
+	UID int    `json:"uid"`
 }
 
 // A Place names a node.
@@ -85,6 +94,7 @@ func Merge(parts []Summary) Summary {
 	failures := make(map[Failure]int)
 	for _, p := range parts {
 		s.Nodes, s.Up, s.Root = s.Nodes+p.Nodes, s.Up+p.Up, cmp.Or(s.Root, p.Root)
+		s.Owner = cmp.Or(s.Owner, p.Owner)
 		s.Down, s.Slowest = append(s.Down, p.Down...), append(s.Slowest, p.Slowest...)
 		for _, problem := range p.Problems {
 			failures[problem.Failure] += problem.Nodes

@@ -43,7 +43,8 @@ func TestTextStaysShortAtAnySize(t *testing.T) {
 	assert.Less(t, strings.Count(s.String(), "\n"), 16)
 	assert.Less(t, len(Report{Summary: s}.String()), 1000)
 	assert.Contains(t, s.String(), "and 88 more")
-	assert.Contains(t, s.Prometheus(), "# TYPE treecache_nodes_up gauge\ntreecache_nodes_up 9504\n")
+	s = Merge([]Summary{s, {Owner: Owner{Job: "12.pbs", UID: 1000}}})
+	assert.Contains(t, s.Prometheus(), "# TYPE treecache_nodes_up gauge\n"+`treecache_nodes_up{job_id="12.pbs",uid="1000"} 9504`+"\n")
 }
 
 func TestEveryCounterIsSummarized(t *testing.T) {
