@@ -124,7 +124,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	r := status.NewReport(summary, []status.Phase{
 		{Name: "start", Seconds: s.ready.Sub(s.began).Seconds()},
 		{Name: "ranks", Seconds: ranksEnded.Sub(s.ready).Seconds()},
-	}, status.Launch{Left: s.found.LeftOutside, Cached: s.found.Cached(), WorkDir: s.found.WorkDir})
+	}, status.Launch{Left: s.found.LeftOutside, Cached: s.found.Cached(), InPlace: s.found.AllInPlace(), WorkDir: s.found.WorkDir})
 	r.Changed, r.Snapshot = s.changed(ctx, running), s.adviseSnapshots(ctx, running, r)
 	if s.report != "" {
 		data, _ := json.MarshalIndent(r, "", "  ") // it holds nothing that JSON cannot

@@ -11,6 +11,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
@@ -86,6 +87,9 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	}
 	for _, r := range byReason(f.found.Left) {
 		say("left on storage: %s (%s)", firstFew(r.dirs), r.why)
+	}
+	if out, _ := memory.Within(lookLimit, func() ([]string, error) { return software.LinkedOut(spec.RequiredInPlace, spec.InPlace, mounts), nil }); len(out) > 0 {
+		say("left on storage: %s (where links in a directory of --in-place lead; name that too)", firstFew(out))
 	}
 	if f.found.ImportsWorkDir {
 		say("left on storage: what `python -m` finds in the working directory; --software covers it only with `srun --chdir %s$PWD`", job.PrefixMark)

@@ -33,6 +33,8 @@ type Launch struct {
 	Left []string `json:"left,omitempty"`
 	// Cached is the software that the job serves. Ranks that go around it have used its own path, as a shell script does.
 	Cached []string `json:"-"`
+	// InPlace is what ranks see through the cache at its own path. Only other processes, such as mpirun, can go around that.
+	InPlace []string `json:"-"`
 	// WorkDir is where ranks start, and may write.
 	WorkDir string `json:"-"`
 }
@@ -55,24 +57,33 @@ func (s Summary) used() bool { return s.Ranks.Used() }
 
 func (s Summary) advice(launch Launch) (lines []string) {
 	r := s.Ranks
-	switch {
-	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.WithinAny(r.Bypassed[0].Dir, launch.Cached) && !job.Holds(r.Bypassed[0].Dir, launch.Cached...):
-		lines = append(lines, "add --software "+shellescape.Quote(r.Bypassed[0].Dir))
-	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.Within(launch.WorkDir, r.Bypassed[0].Dir):
-		lines = append(lines, "add --in-place "+shellescape.Quote(r.Bypassed[0].Dir))
-	case len(r.Bypassed) > 0:
-		dir := r.Bypassed[0].Dir
-		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %s", dir, shellescape.Quote("{treecache}"+dir)))
-	case !s.used():
+	mendable := func(t Tree) bool { return !job.WithinAny(t.Dir, launch.InPlace) }
+	if i := slices.IndexFunc(r.Bypassed, mendable); i >= 0 {
+		lines = append(lines, launch.adviceOn(r.Bypassed[i]))
+	} else if !s.used() {
 		lines = append(lines, "if the ranks did start, nothing that they used was cached: name their software with --software, and put {treecache} before the path of their input")
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
-		lines = append(lines, "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cache only what they read")
+		lines = append(lines,
+			"the cache is read-only: have ranks write elsewhere (TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH, datasets.disable_caching() in Hugging Face), or cache only what they read",
+			"if they make an index again that is saved beside their input, it goes by the input's own path: cache that with --in-place")
 	}
 	if r.Uncompiled > 0 {
 		lines = append(lines, "run python -m compileall on the cached software once, so that ranks need not each compile it")
 	}
 	return lines
+}
+
+// adviceOn says how to cache a tree that ranks read straight from storage.
+func (l Launch) adviceOn(t Tree) string {
+	switch {
+	case t.HasCode && !job.WithinAny(t.Dir, l.Cached) && !job.Holds(t.Dir, l.Cached...):
+		return "add --software " + shellescape.Quote(t.Dir)
+	case t.HasCode && !job.Within(l.WorkDir, t.Dir):
+		return "add --in-place " + shellescape.Quote(t.Dir)
+	default:
+		return fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %s", t.Dir, shellescape.Quote("{treecache}"+t.Dir))
+	}
 }
 
 // verdict says what the cache served. It cannot know all that ranks read around it, and so never claims the whole job.

@@ -83,6 +83,9 @@ type Found struct {
 // Cached returns the trees for which --software would add nothing.
 func (f Found) Cached() []string { return slices.Concat(f.Named, f.spec.Software) }
 
+// AllInPlace returns what the job serves at its own path, whether found or named.
+func (f Found) AllInPlace() []string { return f.spec.InPlace }
+
 // A finder is the state of one call of Find.
 type finder struct {
 	Found
