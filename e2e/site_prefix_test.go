@@ -31,6 +31,17 @@ done | uniq -c`, "treecache shared-nodes")
 	assert.Equal(t, "15 Permission denied", strings.TrimSpace(c.stdout))
 }
 
+func TestAtASiteJobsOnSharedNodesHaveALastingPrefixWhereItIsFree(t *testing.T) {
+	c := inCentre(t, `launch() { as-user sbatch -Q -w n1 -n1 -o $1 -e $1.err --wrap "treecache run -- srun sh -c 'echo \$TREECACHE_PREFIX; $2'"; }
+launch first 'echo $TREECACHE_PREFIX/shared/storage/env/data >saved'; await idle
+launch second 'cat $(cat saved); touch holding; until test -e done; do sleep .1; done'
+await test -e holding; launch beside 'touch done'; await idle; cat first second; cat *.err >&2`, "treecache shared-nodes")
+	const lasting = "/run/treecache/users/4242/same/site/0/mnt\n"
+	assert.Equal(t, lasting+lasting+"cached\n", c.stdout)
+	assert.Regexp(t, `^/run/treecache/users/4242/\w+/0/mnt\n$`, c.file(t, "beside"))
+	assert.Equal(t, 1, strings.Count(c.stderr, "prefix is temporary"))
+}
+
 func TestAUsersDirectoryAtASiteIsNoBurdenToOthers(t *testing.T) {
 	c := inCentre(t, `base=/run/treecache/users/4244; postdoc() { on n1 env AS=postdoc as-user "$@"; }
 postdoc treecache run -q -- true

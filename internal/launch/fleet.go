@@ -263,7 +263,11 @@ func (f *Fleet) excuseHold(ctx context.Context, timer *time.Timer, limit time.Du
 
 // whyTemporary returns what keeps a launch from even trying for the user's stable prefix, or "".
 // Where jobs share hosts, they would get it by luck, and a saved path could lead into another job's cache.
+// They would also show its secret name to other users. A site's needs none, so there they get it where it is free.
 func whyTemporary(a Allocation, parent string) string {
+	if job.AtSite() {
+		return ""
+	}
 	if a.shared {
 		return "the job does not have whole nodes (--exclusive)"
 	}

@@ -66,16 +66,28 @@ const prefixSecret, hereSecret owned.Secret = "prefix", "prefix-here"
 var prefixWord, hereWord = sync.OnceValues(prefixSecret.AtHome), sync.OnceValues(hereSecret.AtHome)
 
 // StableName returns the path in Stable that is the same for all of the user's launches on other machines.
-func (b Base) StableName() (string, error) { return b.named(prefixWord()) }
+func (b Base) StableName() (string, error) { return b.lasting(prefixWord) }
 
 // StableNameHere is StableName for launches on this machine alone. It may be a login node, where all can see the name.
-func (b Base) StableNameHere() (string, error) { return b.named(hereWord()) }
+func (b Base) StableNameHere() (string, error) { return b.lasting(hereWord) }
+
+// lasting needs no secret in a site's base, which no other user can make. So a job on a
+// shared node, whose mounts all can see, gives away no name that is used in /tmp elsewhere.
+func (b Base) lasting(secret func() (string, error)) (string, error) {
+	if b == ownSiteBase() {
+		return filepath.Join(b.Stable(), "site"), nil
+	}
+	return b.named(secret())
+}
 
 // StableNameWithin is StableNameHere for a user whose home can keep nothing. It lasts only as long as b.
 func (b Base) StableNameWithin() (string, error) { return b.named(prefixSecret.In(string(b))) }
 
 // HandedOut returns the stable names that earlier launches may have given out, as far as the user's home tells.
 func (b Base) HandedOut() (names []string) {
+	if b == ownSiteBase() { // which has one name
+		return nil
+	}
 	for _, secret := range []owned.Secret{prefixSecret, hereSecret} {
 		if name, err := b.named(secret.FindAtHome(owned.UsualPatience)); err == nil {
 			names = append(names, name)
