@@ -33,6 +33,14 @@ The epilog of a job that had the node to itself unmounts all that are idle. On s
 
 The first version unmounted other users' in the prolog, and so left the job's own. `TestHelperLeavesNothingAndKeepsOthersOut` caught that. The empty mount point still stays, since `rmdir` would also unmount it in a suspended job's namespace.
 
+## One lasting name
+
+Jobs on shared nodes had a new prefix each time, so caches that go by a path, such as `torch.compile`'s, always missed. They could not have the lasting name: it was a secret from the home, which also guards `/tmp` on machines with no site, and a shared node shows its mounts to all.
+A third secret would have served. But no other user can make a name here, so the name is now `same/site` for everybody, and the home is not read. The first launch on a node takes it, and one beside it gets a temporary prefix.
+
+That second launch can follow a stored path into the first one's view, which may be older than its own. Two launches in one job, or on a login node, always could. The mount cannot turn it away, since the kernel answers from its own cache. The manual states it as a limit.
+`torch.compile` itself was not run: the test checks that the path is the same, and that a stored path works.
+
 ## Costs
 
 - A site must restart `treecache-view` once. Until then launches outside jobs are refused, unless they can use a directory that a prolog has made.
