@@ -99,7 +99,7 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 				}
 			}
 			relays = f.relaysOf(started)
-			f.tracker.skip(seeds)
+			f.tracker.skip(seeds, reachable, time.Now())
 			return relays, rest
 		case len(started) > 0 || pending > 0 && time.Since(began) < stragglerWait:
 		case rounds < seedRounds && len(rest) > 0:
@@ -125,7 +125,7 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 // startAgent starts one host's agent by a command of its own.
 func (s shells) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
 	c := s.command(ctx, host, f.bootstrap(host, strconv.Itoa(place), tree))
-	f.spawned.Go(func() { f.runAgents(c, []string{host}, tree.Seeds == 0, nil) })
+	f.spawned.Go(func() { f.runAgents(c, newRoll([]string{host}, new(roster), rollWait), tree.Seeds == 0) })
 }
 
 // tree returns the tree that leads from the relays of seeds to hosts.

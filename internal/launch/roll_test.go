@@ -1,6 +1,8 @@
 package launch
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,34 +11,92 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestAStepGoesOnOnlyIfAllOfItsHostsAnswer(t *testing.T) {
-	// call has hosts answer at so many seconds, and the step end at 20.
-	call := func(answers map[string]time.Duration) (complete bool, batches [][]string, left []string) {
-		synctest.Test(t, func(*testing.T) {
-			r := newRoll(4)
-			var answering sync.WaitGroup
-			for host, at := range answers {
-				answering.Go(func() {
-					time.Sleep(at * time.Second)
-					r.answers <- host
-				})
-			}
-			time.AfterFunc(20*time.Second, func() {
-				answering.Wait()
-				close(r.answers)
-			})
-			left = r.call([]string{"a", "b", "c", "d"}, func(answered, _ []string) { batches = append(batches, answered) })
-			complete = <-r.complete
-		})
-		return complete, batches, left
-	}
-	complete, batches, left := call(map[string]time.Duration{"a": 5, "b": 6, "c": 7, "d": 8})
-	assert.True(t, complete)
-	assert.Empty(t, batches)
-	assert.Len(t, left, 4)
+// A mockSlurm runs steps on a simulated clock. In each step of several hosts, the last task and one in a hundred are late.
+type mockSlurm struct {
+	late time.Duration
+	dead []string
 
-	complete, batches, left = call(map[string]time.Duration{"a": 0, "c": 1, "d": 9})
-	assert.False(t, complete)
-	assert.Equal(t, [][]string{{"a", "c"}, {"d"}}, batches)
-	assert.Equal(t, []string{"b"}, left)
+	running sync.WaitGroup
+	mu      sync.Mutex // guards the rest
+	// steps has the size of each step, and starts how often each host's agent was started.
+	steps     []int
+	starts    map[string]int
+	lost      []string
+	lastStart time.Time
+}
+
+func (m *mockSlurm) step(r *roll) {
+	const abortTime = 20 * time.Second
+	r.spare = func(answered, _ []string) {
+		m.running.Go(func() { m.step(newRoll(answered, r.roster, 2*r.patience)) })
+	}
+	var prompt, late []string
+	for i, host := range r.hosts {
+		switch {
+		case slices.Contains(m.dead, host):
+		case len(r.hosts) > 1 && (len(r.hosts)-1-i)%100 == 0:
+			late = append(late, host)
+		default:
+			prompt = append(prompt, host)
+		}
+	}
+	m.running.Go(func() {
+		defer close(r.answers)
+		for _, host := range prompt {
+			r.answers <- host
+		}
+		time.Sleep(m.late)
+		for _, host := range late {
+			r.answers <- host
+		}
+		if len(prompt)+len(late) < len(r.hosts) {
+			time.Sleep(abortTime)
+		} else if <-r.complete {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			for _, host := range r.hosts {
+				m.starts[host]++
+			}
+			m.lastStart = time.Now()
+		}
+	})
+	left := r.call()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.steps = append(m.steps, len(r.hosts)); len(left) < len(r.hosts) {
+		m.lost = append(m.lost, left...)
+	}
+}
+
+func TestEveryLiveHostGetsOneAgentThoughEachStepHasLateTasks(t *testing.T) {
+	for _, c := range []struct {
+		hosts, dead int
+		late, took  time.Duration
+		steps       int
+	}{
+		{hosts: 4, steps: 1},
+		{hosts: 4, dead: 1, took: rollWait, steps: 2},
+		{hosts: 32, late: 2 * time.Second, took: 2 * time.Second, steps: 2},
+		{hosts: 20000, late: 2 * time.Second, took: 2 * time.Second, steps: 2},
+		{hosts: 20000, late: time.Minute, took: time.Minute, steps: 6},
+		{hosts: 10624, dead: 10, late: 2 * time.Second, took: 5500 * time.Millisecond, steps: 3},
+		{hosts: 20000, dead: 10, late: 2 * time.Second, took: 5500 * time.Millisecond, steps: 3},
+	} {
+		t.Run(fmt.Sprintf("%d hosts, %d dead, %v late", c.hosts, c.dead, c.late), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				hosts := make([]string, c.hosts)
+				for i := range hosts {
+					hosts[i] = fmt.Sprint("n", i)
+				}
+				m, began := &mockSlurm{late: c.late, dead: hosts[:c.dead], starts: map[string]int{}}, time.Now()
+				m.step(newRoll(hosts, new(roster), rollWait))
+				m.running.Wait()
+				assert.Len(t, m.starts, c.hosts-c.dead)
+				assert.False(t, slices.ContainsFunc(hosts[c.dead:], func(host string) bool { return m.starts[host] != 1 }))
+				assert.ElementsMatch(t, m.dead, m.lost)
+				assert.Equal(t, c.took, m.lastStart.Sub(began))
+				assert.Len(t, m.steps, c.steps)
+			})
+		})
+	}
 }

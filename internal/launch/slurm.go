@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/relay"
@@ -158,7 +159,7 @@ func (s slurm) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
 		byGroup[s.groups[host]] = append(byGroup[s.groups[host]], host)
 	}
 	for _, group := range byGroup {
-		s.startStep(ctx, f, seeds, group)
+		f.spawned.Go(func() { s.startStep(ctx, f, seeds, newRoll(group, new(roster), rollWait)) })
 	}
 }
 
@@ -172,10 +173,9 @@ func stepCommand(tree relay.Tree, hosts, bootstrap []string) []string {
 	return append([]string{"/bin/sh", "-c", takePlace, strings.Join(parents, " ")}, bootstrap...)
 }
 
-// startStep starts one step on hosts. Slurm aborts a step, some seconds in, if one of its hosts has not answered.
-// So the step's tasks begin with a roll call, and go on only if all answer. If not, those that have
-// answered get a new step, and so do those that answer later.
-func (s slurm) startStep(ctx context.Context, f *Fleet, seeds, hosts []string) {
+// startStep runs one step on r's hosts, and starts its spares.
+func (s slurm) startStep(ctx context.Context, f *Fleet, seeds []string, r *roll) {
+	hosts := r.hosts
 	list, err := os.CreateTemp(f.launcherDir(), "hosts-") // their names may be too long for an argument
 	if err == nil {
 		_, err = fmt.Fprintln(list, strings.Join(hosts, "\n"))
@@ -188,12 +188,14 @@ func (s slurm) startStep(ctx context.Context, f *Fleet, seeds, hosts []string) {
 	// Slurm passes a step's arguments down a tree of its own, so they can hold ours.
 	tree := f.tree(seeds, hosts)
 	step := s.srun(ctx, list.Name(), hosts, stepCommand(tree, hosts, f.bootstrap("", "", tree)))
-	f.runAgents(step, hosts, false, func(answered, silent []string) {
-		f.tracker.skip(silent)
+	r.spare = func(answered, silent []string) {
+		spare := newRoll(answered, r.roster, 2*r.patience)
+		f.tracker.skip(silent, listening, time.Now().Add(spare.patience))
 		if !f.isStopping() {
-			f.spawned.Go(func() { s.startStep(ctx, f, seeds, answered) })
+			f.spawned.Go(func() { s.startStep(ctx, f, seeds, spare) })
 		}
-	})
+	}
+	f.runAgents(step, r, false)
 }
 
 func (s slurm) command(ctx context.Context, host string, argv []string) *exec.Cmd {

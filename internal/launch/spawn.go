@@ -30,15 +30,14 @@ func background(ctx context.Context, argv []string) *exec.Cmd {
 	return c
 }
 
-// runAgents runs c, which starts the agents of hosts, until it ends. They start only if all answer
-// its roll call. If only some do, those are passed to replace.
-func (f *Fleet) runAgents(c *exec.Cmd, hosts []string, seed bool, replace func(answered, silent []string)) {
+// runAgents runs c, which starts the agents of r's hosts if r is complete, until it ends.
+func (f *Fleet) runAgents(c *exec.Cmd, r *roll, seed bool) {
 	input, err := c.StdinPipe()
 	if err != nil {
-		f.markFailed(hosts, err.Error())
+		f.markFailed(r.hosts, err.Error())
 		return
 	}
-	r, why := newRoll(len(hosts)), ""
+	var why string
 	go func() {
 		defer close(r.answers)
 		why = f.follow(c, r, func() {
@@ -56,7 +55,7 @@ func (f *Fleet) runAgents(c *exec.Cmd, hosts []string, seed bool, replace func(a
 			terminate(c)
 		})
 	}()
-	left := r.call(hosts, replace)
+	left := r.call()
 	f.markFailed(left, why)
 }
 
@@ -103,7 +102,7 @@ func (f *Fleet) hear(output io.Reader, r *roll) (why string, err error) {
 				f.steps.note(m.detail)
 				r.answers <- m.host
 			}
-		} else if r.abandoned.Load() {
+		} else if r.inDoubt.Load() {
 			why = "Slurm could not start a task there" // srun's own words are about the tasks that it then kills
 		} else if line != "" {
 			why = line

@@ -27,8 +27,8 @@ type tracker struct {
 
 	mu     sync.Mutex // guards the rest
 	states map[string]*hostState
-	// lastProgress is when a host last reached a stage.
-	lastProgress time.Time
+	// lastProgress is when a host last reached a stage, and rollEnds when the last spare step will have had its time.
+	lastProgress, rollEnds time.Time
 }
 
 // A hostState is how far one host has come.
@@ -102,12 +102,15 @@ func (t *tracker) sift(hosts []string, goal stage) (reached []string, pending in
 	return reached, pending
 }
 
-// skip stops waiting for those of hosts that have yet to answer, until they do.
-func (t *tracker) skip(hosts []string) {
+// skip stops waiting for those of hosts that have yet to reach goal, until they make progress. The others need make no progress before rollEnds.
+func (t *tracker) skip(hosts []string, goal stage, rollEnds time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if rollEnds.After(t.rollEnds) {
+		t.rollEnds = rollEnds
+	}
 	for _, host := range hosts {
-		t.states[host].skipped = !t.states[host].reached(reachable)
+		t.states[host].skipped = !t.states[host].reached(goal)
 	}
 }
 
@@ -132,7 +135,8 @@ func (t *tracker) canProceed(goal stage, now time.Time) (bool, error) {
 	if 2*len(lost) >= len(t.hosts) {
 		return false, fmt.Errorf("the cache failed on %d of %d hosts: %s", len(lost), len(t.hosts), t.reasons(lost))
 	}
-	if 2*reached <= len(t.hosts) || awaited > 0 && now.Sub(t.lastProgress) < stragglerWait {
+	isPatient := min(now.Sub(t.lastProgress), now.Sub(t.rollEnds)) < stragglerWait
+	if 2*reached <= len(t.hosts) || awaited > 0 && isPatient {
 		return false, nil
 	}
 	for _, s := range t.states {

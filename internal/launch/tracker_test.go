@@ -67,3 +67,11 @@ func TestAnExplanationStaysShortAtAnySize(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "n1, n2, n3 and 9597 more: no answer yet", newTracker(Allocation{Hosts: hosts}.names()).explain(listening))
 }
+
+func TestHostsThatWaitForASpareStepAreAwaitedForAsLongAsItsRoll(t *testing.T) {
+	r := newTracker([]string{"a", "b", "c"})
+	hear(t, r, message{ready, "a", ""}, message{ready, "b", ""}, message{reachable, "c", ""})
+	r.skip(nil, listening, epoch.Add(time.Minute))
+	assert.False(t, settled(t, r, listening, time.Minute))
+	assert.True(t, settled(t, r, listening, time.Minute+stragglerWait))
+}
