@@ -88,3 +88,42 @@ func TestACacheProcessIsReplacedWhileItsDiskIsStalled(t *testing.T) {
 		})
 	}
 }
+
+func TestHolesTakeNoRoomAndNoRead(t *testing.T) {
+	t.Parallel()
+	dir := filesNamed(t)
+	shell(t, dir, "truncate -s 300M input; echo data | dd of=input bs=1M seek=100 conv=notrunc status=none; sync input")
+	c := startCluster(t, 2, "--cache-size", "16MiB")
+	for range 5 {
+		shell(t, dir, "dd bs=1M iflag=direct status=none if="+c.prefix(1)+dir+"/input | cmp - input")
+	}
+	for _, node := range c.status(t).Nodes {
+		assert.Less(t, node.Storage.Bytes, int64(8<<20))
+		assert.Less(t, node.Cache.Used, int64(8<<20))
+	}
+}
+
+func TestCachesGiveWayToTheJobsOwnFiles(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir, scratch := writeTree(t, map[string]int{"input": 48 << 20}), t.TempDir()
+	shell(t, scratch, "truncate -s 300M image; mkfs.ext4 -q -m 0 image; mkdir disk; mount image disk")
+	t.Cleanup(func() { shell(t, scratch, "umount disk") })
+	c := &cluster{state: scratch + "/disk/state"}
+	c.process = startLocal(t, c.state, 2, "echo ready; exec cat", "--cache-size", "80MiB", "--cache-memory", "16MiB")
+	c.awaitOutput(t, "ready", 2)
+	read := func(node int) {
+		shell(t, dir, "dd bs=1M iflag=direct status=none if="+c.prefix(node)+dir+"/input | cmp - input")
+	}
+	read(0)
+	read(1)
+	free := func() int64 {
+		var fs unix.Statfs_t
+		require.NoError(t, unix.Statfs(scratch+"/disk", &fs))
+		return int64(fs.Bavail) * fs.Bsize
+	}
+	shell(t, scratch, fmt.Sprintf("fallocate -l %d disk/own", free()-4<<20))
+	require.Eventually(t, func() bool { return free() > 24<<20 }, patience, 10*time.Millisecond)
+	read(0)
+	read(1)
+}

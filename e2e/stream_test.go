@@ -57,7 +57,7 @@ func TestPagesAreDroppedBehindAStreamAndCanBeMappedAgain(t *testing.T) {
 func TestAStreamThroughAFullCacheTakesOneFetch(t *testing.T) {
 	t.Parallel()
 	name := filesNamed(t) + "/input"
-	sparse(t, name, 200<<20)
+	require.NoError(t, os.WriteFile(name, make([]byte, 200<<20), 0o644)) // holes would take no room
 	for _, size := range []string{"16MiB", "32MiB", "128MiB"} {
 		treecache(t, "local", "--nodes", "1", "--cache-size", size, "--max-fetches", "1", "--",
 			"sh", "-c", `cmp -n 200MiB "$TREECACHE_PREFIX$0" /dev/zero`, name).ok(t)

@@ -102,6 +102,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, control, peers ne
 		return err
 	}
 	beat(func() { n.do(func() {}) })
+	go n.leaveDiskFree(local.Disk, local.DiskReserve)
 	return n.run(control, peers)
 }
 
@@ -169,6 +170,15 @@ func (n *node) run(control, peers net.Listener) error {
 			n.do(n.core.Replica.Distrust)
 		case <-n.ctx.Done():
 			return nil
+		}
+	}
+}
+
+// leaveDiskFree has the job's own files come before the cache.
+func (n *node) leaveDiskFree(disk *os.File, reserve int64) {
+	for ; reserve > 0 && n.ctx.Err() == nil; time.Sleep(time.Second) {
+		if lacking := n.store.LeaveFree(disk, reserve); lacking > 0 {
+			n.do(func() { n.core.Replica.Shed(lacking) })
 		}
 	}
 }

@@ -19,6 +19,8 @@ type Answer struct {
 	Body  []byte
 	// Compressible asks the node that gets this answer from the root to compress it.
 	Compressible bool
+	// Hole says that Body is zeros which storage does not hold. Only the root knows.
+	Hole bool
 	// Last says that storage will not give the body again.
 	Last bool
 	// Table is empty unless Body is compressed, and has under 256 bytes. Package pack reads both.

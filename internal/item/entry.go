@@ -68,6 +68,9 @@ func (e Entry) IsFile() bool { return e.Mode&syscall.S_IFMT == syscall.S_IFREG }
 // IsSymlink reports whether e is a symbolic link.
 func (e Entry) IsSymlink() bool { return e.Mode&syscall.S_IFMT == syscall.S_IFLNK }
 
+// IsSparse reports whether e's blocks fall so far short of its size that it pays to ask storage where its holes are.
+func (e Entry) IsSparse() bool { return e.Size-e.Blocks*512 >= 8*ChunkSize }
+
 // MaxOffset is where the last chunk that has an index ends: just short of 4 PiB.
 const MaxOffset = math.MaxUint32 * ChunkSize
 

@@ -16,6 +16,8 @@ type Local struct {
 	Dir Dir
 	// CacheSize is the most bytes that the cache may take.
 	CacheSize int64
+	// DiskReserve is how many bytes it leaves free on its disk.
+	DiskReserve int64
 	// Disk holds the part of the cache that is not in memory. It may be nil.
 	Disk *os.File
 	// Ledger is the memory that holds the node's ledger. The mount process has none.

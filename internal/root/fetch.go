@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/ledger"
@@ -203,6 +204,9 @@ func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
 	if f.suffices != nil && f.suffices(answer) {
 		return nil
 	}
+	if answer.Hole {
+		answer, _ = pack.Compress(answer) // to a few hundred bytes
+	}
 	key := f.key
 	key.Index += f.page
 	if !f.belongsInLedger(key, answer) {
@@ -306,6 +310,9 @@ func (r *Root) count(f *fetch, answer item.Answer) {
 	r.fetches.Add(1)
 	if f.urgency != item.Demand {
 		r.prefetched.Add(1)
+	}
+	if answer.Hole {
+		answer.Body = nil // which takes no room
 	}
 	r.fetchedBytes.Add(int64(len(answer.Body)))
 	r.stamp(f.key, len(answer.Body))

@@ -50,7 +50,7 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 		}
 		return c.chunk(key.Path, file, &got, size)
 	})
-	return answer(item.Answer{Body: buf[:got.n]}, err)
+	return answer(item.Answer{Body: buf[:got.n], Hole: got.hole}, err)
 }
 
 func (c *call) chunk(path string, file item.Entry, got *extent, size int) error {
@@ -62,7 +62,16 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	}
 	defer h.release()
 	var readErr error
-	st, err := h.validation.validate(turn, func() { readErr = c.fillMerged(turn.Part(), h, got, size) }, func() (stat, error) { return c.forAll().settledInPlace(h) })
+	read := func() {
+		if got.more && file.IsSparse() && c.isHole(h, got.offset, got.offset+int64(size)) { // the end is read, which tests for locks
+			turn.Part().Withdraw()
+			clear(got.buf[:size])
+			got.n, got.hole = size, true
+			return
+		}
+		readErr = c.fillMerged(turn.Part(), h, got, size)
+	}
+	st, err := h.validation.validate(turn, read, func() (stat, error) { return c.forAll().settledInPlace(h) })
 	switch {
 	case err != nil:
 		return err
@@ -111,6 +120,16 @@ type extent struct {
 	ended bool
 	// doubted says that such a report has been wrong once.
 	doubted bool
+	// hole says that it lies in one, and was not read.
+	hole bool
+}
+
+// span returns how much to ask storage for, to get size bytes. Direct I/O takes the end of a file as a whole page.
+func (got *extent) span(size int) int {
+	if got.more {
+		return size
+	}
+	return wholePages(size)
 }
 
 // fill reads h until got holds size bytes, or the file ends.
@@ -118,7 +137,7 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 	if err := c.stillHolds(); err != nil {
 		return err
 	}
-	end := wholePages(size)
+	end := got.span(size)
 	if end > len(got.buf) {
 		return hopeless{errors.New("the buffer is too small")}
 	}

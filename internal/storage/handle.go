@@ -31,6 +31,8 @@ type handle struct {
 	forcers    atomic.Int32
 	validation groupStat
 	witness    atomic.Pointer[witness] // of a directory; see leadsElsewhere
+	// stretch is the hole or the data that a read of a sparse file has met last.
+	stretch atomic.Pointer[stretch]
 	// mappingsStamp says that a file was seen with no mapping for writing, and that any later one stamps its first store.
 	mappingsStamp atomic.Bool
 

@@ -126,13 +126,13 @@ func (c *call) readParts(h *handle, parts []*Part) {
 		return
 	}
 	// A part's validation is a stat of its own descriptor, so no other may be read for it.
-	parts = slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.file != h || wholePages(p.size) > len(p.got.buf) })
+	parts = slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.file != h || p.got.span(p.size) > len(p.got.buf) })
 	slices.SortFunc(parts, func(a, b *Part) int { return cmp.Compare(a.got.offset, b.got.offset) })
 	for len(parts) > 0 && c.spend() == nil {
 		var buffers [][]byte
 		for end := parts[0].got.offset; len(buffers) < len(parts) && parts[len(buffers)].got.offset == end; {
 			p := parts[len(buffers)]
-			buffers, end = append(buffers, p.got.buf[:wholePages(p.size)]), end+int64(wholePages(p.size))
+			buffers, end = append(buffers, p.got.buf[:p.got.span(p.size)]), end+int64(p.got.span(p.size))
 		}
 		n, err := unix.Preadv(fd, buffers, parts[0].got.offset)
 		n = max(n, 0)

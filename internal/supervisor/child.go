@@ -65,10 +65,10 @@ const (
 
 // A childConfig and the Spec make up a job.Local.
 type childConfig struct {
-	Node, CacheSize int64
-	Incarnation     uint64
-	IgnoreTerm      bool
-	Overseen        bool
+	Node, CacheSize, DiskReserve int64
+	Incarnation                  uint64
+	IgnoreTerm                   bool
+	Overseen                     bool
 	// Passed says which of the descriptors from heartbeatFD are there.
 	Passed [listenerFD + 1 - heartbeatFD]bool
 }
@@ -96,7 +96,7 @@ type child struct {
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
-	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm, Overseen: n.host.verdict.overseer != nil}
+	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, DiskReserve: n.DiskReserve, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm, Overseen: n.host.verdict.overseer != nil}
 	start := func() (err error) {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -255,7 +255,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	liftThreadLimit()
 	in := Inheritance{
 		Local: job.Local{
-			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,
+			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, DiskReserve: o.DiskReserve, Incarnation: o.Incarnation,
 			Disk: o.file(diskFD, dir.Cache()), RestartState: o.file(restartStateFD, "legacy"), Ledger: o.file(ledgerFD, "ledger"),
 		},
 		Cache:     o.file(cacheFD, "arena"),

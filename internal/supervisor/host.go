@@ -159,14 +159,16 @@ func (h *Host) claim(state string, c Config) (err error) {
 			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}), overdue: make(chan struct{}),
 		})
 	}
-	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(cmp.Or(c.Disk, state), len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
+	room, err := RoomIn(cmp.Or(c.Disk, state))
+	if err := cmp.Or(CheckCacheSize(c.CacheSize, int64(c.Spec.CacheMemory)), err); err != nil {
 		return err
 	}
+	room.Shared = room.Shared || c.Spec.Guest
+	h.CacheSize, h.cacheMemory = room.Sizes(len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory))
 	const heap = 512 << 20
-	memory, _ := job.RAM(os.DirFS("/"))
-	h.share = 1 + 1000*(h.cacheMemory+heap)/max(memory, 1)
+	h.share = 1 + 1000*(h.cacheMemory+heap)/max(room.Memory, 1)
 	for _, n := range h.Nodes {
-		n.CacheSize = h.CacheSize
+		n.CacheSize, n.DiskReserve = h.CacheSize, room.reserve(h.CacheSize*int64(len(h.Nodes)))
 		if err := n.openLedger(c); err != nil {
 			return err
 		}

@@ -75,7 +75,10 @@ func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {
 		nodes        int
 		size, memory int64
 	}{
-		{Room{Disk: 900 * GiB, Memory: 256 * GiB}, 1, 16 * GiB, GiB},
+		{Room{Disk: 900 * GiB, Memory: 256 * GiB, Shared: true}, 1, 16 * GiB, GiB},
+		{Room{Disk: 900 * GiB, Memory: 256 * GiB}, 1, 450 * GiB, GiB},
+		{Room{Disk: 16384 * GiB, Memory: 256 * GiB}, 1, 8192 * GiB, 4 * GiB},
+		{Room{Disk: 16384 * GiB, Memory: 16 * GiB}, 1, 1024 * GiB, GiB / 2},
 		{Room{Disk: 80 * GiB, Memory: 80 * GiB}, 40, GiB, GiB / 16},
 		{Room{Memory: 32 * GiB}, 1, 4 * GiB, 4 * GiB},
 		{Room{Disk: GiB, Memory: 256 * GiB}, 1, 16 * GiB, 16 * GiB},

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
+	"runtime"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -19,6 +21,8 @@ type Room struct {
 	Disk int64
 	// Memory is the most memory that the job may use.
 	Memory int64
+	// Shared says that the machine is not the job's own: it has less than half of the CPUs.
+	Shared bool
 }
 
 // RoomIn measures dir.
@@ -27,7 +31,8 @@ func RoomIn(dir string) (Room, error) {
 	if err := unix.Statfs(dir, &fs); err != nil {
 		return Room{}, fmt.Errorf("measure the free space in %q: %w", dir, err)
 	}
-	var room Room
+	cpus, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*") // the pattern is well formed
+	room := Room{Shared: 2*runtime.NumCPU() < len(cpus)}
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // never fails
 	machineMemory := int64(machine.Totalram) * int64(machine.Unit)
@@ -45,13 +50,22 @@ func RoomIn(dir string) (Room, error) {
 // much of it is memory. Together they take half of the free disk and a little memory
 // or, where that would be far less, an eighth of the job's memory.
 func (r Room) CacheSize(nodes int) (size, memory int64) {
-	const mebibyte, most = 1 << 20, 16 << 30
-	share := func(total int64) int64 { return max(store.MinSize, min(total/int64(nodes), most)/mebibyte*mebibyte) }
-	if disk := share(r.Disk / 2); r.Disk > 0 && disk >= share(r.Memory/8)/2 {
-		return disk, min(max(share(r.Memory/32), 64<<20), 1<<30, disk)
+	const mebibyte, modest = 1 << 20, 16 << 30
+	share := func(total int64) int64 { return max(store.MinSize, total/int64(nodes)/mebibyte*mebibyte) }
+	disk, inMemory := share(r.Disk/2), min(share(r.Memory/8), modest)
+	if r.Disk == 0 || disk < inMemory/2 {
+		return inMemory, inMemory
 	}
-	return share(r.Memory / 8), share(r.Memory / 8)
+	if r.Shared {
+		disk = min(disk, modest)
+	}
+	memory = min(max(share(r.Memory/32), 64<<20), max(1<<30, disk/store.MostPerMemory), disk)
+	return min(disk, memory*store.MostPerMemory), memory
 }
+
+// reserve returns how much of the disk is left for the job's own files, by caches of so many bytes in all.
+// That is a quarter of what was free, unless the user has asked for caches of over half.
+func (r Room) reserve(caches int64) int64 { return min(r.Disk/4, (r.Disk-caches)/2) }
 
 // CheckCacheSize refuses what no node would start with. Either may be 0, for the default.
 func CheckCacheSize(size, memory int64) error {
@@ -61,16 +75,6 @@ func CheckCacheSize(size, memory int64) error {
 		}
 	}
 	return nil
-}
-
-// chooseCacheSize fills in what the user has left at 0.
-func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64, error) {
-	if err := CheckCacheSize(size, memory); err != nil {
-		return 0, 0, err
-	}
-	room, err := RoomIn(state)
-	size, memory = room.Sizes(nodes, size, memory)
-	return size, memory, err
 }
 
 // Sizes is CacheSize for a user who may have chosen either, and has left the rest at 0.

@@ -130,6 +130,13 @@ func (k *Replica) Distrust() {
 	}
 }
 
+// Shed gives up so many bytes of copies, but no item's first.
+func (k *Replica) Shed(bytes int64) {
+	for c := k.room.victim(sole); c != nil && bytes > 0; c = k.room.victim(sole) {
+		bytes -= int64(k.room.giveWay(c))
+	}
+}
+
 // Holds reports whether this node keeps an item. A copy in transit can go at any time.
 func (k *Replica) Holds(id item.ID) bool {
 	c := k.room.copies[id]

@@ -32,6 +32,9 @@ import (
 // MinSize is the smallest cache, and the smallest arena.
 const MinSize = 8 << 20
 
+// MostPerMemory is how many times its arena a cache can be, with a row in the tables for each of its chunks.
+const MostPerMemory = 2048
+
 const (
 	page = 4096
 	// memoryAt is where the first page, after two words, says how large the arena is without the index's overflow.
@@ -75,9 +78,11 @@ type arena struct {
 	clock *atomic.Uint32
 	// jobCrowded is 1 once NoteCrowdedJob has been called.
 	jobCrowded *atomic.Uint32
-	segments   []segment
-	index      index
-	frames     []byte
+	// begun counts the segments that have ever been used. The table beyond them is never touched.
+	begun    *atomic.Uint32
+	segments []segment
+	index    index
+	frames   []byte
 	// places counts the frames and the blocks.
 	places [media]int
 }
@@ -121,7 +126,7 @@ type indexPlan struct {
 func planIndex(size, memory int64) indexPlan {
 	const rowSize, shareRows, mostGrowth = int64(unsafe.Sizeof(slot{})), allShares * bucketSlots, 8
 	wanted := max(size/1024, 1<<13)
-	share := min(wanted, 1<<21, memory/8/rowSize) / shareRows
+	share := min(wanted, max(1<<21, size/item.ChunkSize), memory/8/rowSize) / shareRows
 	more := min(wanted-share*shareRows, mostGrowth*share*shareRows, (size-memory-2*page)/rowSize)
 	return indexPlan{int(share), overflowShares(int(more / bucketSlots / share))}
 }
@@ -157,8 +162,8 @@ func mapArena(f *os.File, size int64) (a arena, err error) {
 	mem, plan := all[:memory], planIndex(size, memory)
 	segments := min(size/segmentSize, memory/8/int64(unsafe.Sizeof(segment{})))
 
-	words := carve[atomic.Uint32](&mem, 2)
-	a.clock, a.jobCrowded = &words[0], &words[1]
+	words := carve[atomic.Uint32](&mem, 5)
+	a.clock, a.jobCrowded, a.begun = &words[0], &words[1], &words[4]
 	a.segments = carve[segment](&mem, int(segments))
 	a.index.addLevels(carve[bucket](&mem, plan.share*allShares), plan.share, levelShares[:])
 	if len(plan.overflow) > 0 {

@@ -127,7 +127,7 @@ func (s *Store) admit(a *account, class Class) bool {
 // Keepable returns how many bytes Last copies may take while the disk keeps up.
 func (s *Store) Keepable() (bytes int64) {
 	for m := range media {
-		bytes += int64(max(s.places[m]-s.tiers[m].floor(), 0)) * segmentSize
+		bytes += int64(max(s.tiers[m].size()-s.tiers[m].floor(), 0)) * segmentSize
 	}
 	return bytes
 }

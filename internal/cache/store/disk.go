@@ -62,6 +62,8 @@ type disk struct {
 	slowCalls atomic.Int32
 	// refused counts the blocks that were empty when a write last failed, and have not been filled since.
 	refused atomic.Int64
+	// ceded holds the blocks that LeaveFree has taken out of use.
+	ceded []uint32
 }
 
 func (d *disk) init(file *os.File) {
@@ -223,7 +225,7 @@ func (s *Store) startSaving() {
 // at risk of eviction is saved, so most jobs never touch the disk.
 func (s *Store) nextToSave() (next *account) {
 	memory, now := &s.tiers[inMemory], s.clock.Load()
-	if s.disk.file == nil || s.places[onDisk] == 0 || len(memory.free) > len(memory.owners)/2 {
+	if s.disk.file == nil || s.tiers[onDisk].size() == 0 || len(memory.free) > len(memory.owners)/2 {
 		return nil
 	}
 	saveKept := memory.taken(Last) > len(memory.owners)/4
@@ -307,12 +309,12 @@ func (s *Store) save(a *account, block uint32) error {
 	return err
 }
 
-// Room is Capacity, less what the disk has failed to take.
+// Room is Capacity, less what the disk has failed to take, or has been left to others.
 func (s *Store) Room() int64 {
 	if s.disk.file == nil {
 		return s.Memory()
 	}
-	return s.Capacity() - s.disk.refused.Load()*segmentSize
+	return s.Capacity() - max(s.disk.refused.Load(), s.tiers[onDisk].ceded.Load())*segmentSize
 }
 
 // Settle waits while last copies come faster than a working disk takes them, for

@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -72,11 +73,16 @@ type tier struct {
 	medium medium
 	owners []*account // by place, less 1
 	free   []uint32   // a stack
+	// ceded counts the places that have been left to other users of the disk. It may be read without the Store's lock.
+	ceded atomic.Int64
 	// members holds the owners of each worth, in no order.
 	members [classes][]*account
 	held    int // owners that must keep their places
 	hand    int // where the next search for a victim starts
 }
+
+// size is how many places it may use.
+func (t *tier) size() int { return len(t.owners) - int(t.ceded.Load()) }
 
 // taken is how many places a class has.
 func (t *tier) taken(class Class) int { return len(t.members[class]) }
@@ -85,7 +91,7 @@ func (t *tier) taken(class Class) int { return len(t.members[class]) }
 // reader's chunk, those just ahead of it, and the small items that go with them.
 func (t *tier) floor() int {
 	if t.medium == onDisk {
-		return len(t.owners) / 16
+		return t.size() / 16
 	}
 	return max(len(t.owners)/4, 4)
 }
@@ -94,7 +100,7 @@ func (t *tier) floor() int {
 // last copies may borrow the floor. That leaves frames free for new ones when the cache is full.
 func (t *tier) admits(class Class) bool {
 	if t.medium == onDisk {
-		return t.taken(Last) < len(t.owners)
+		return t.taken(Last) < t.size()
 	}
 	return class == Transit || t.taken(Last) < len(t.owners)-max(t.floor(), t.held+1)
 }

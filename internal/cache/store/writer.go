@@ -43,14 +43,14 @@ func Open(local job.Local, memory *os.File) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Reader: r, accounts: make([]*account, len(r.segments)), lossy: make(chan struct{})}
+	s := &Store{Reader: r, accounts: make([]*account, r.begun.Load()), lossy: make(chan struct{})}
 	s.noteLoss = sync.OnceFunc(func() { close(s.lossy) })
 	s.freed.L = &s.mu
 	s.disk.init(local.Disk)
 	for l := range media {
 		s.tiers[l] = tier{medium: l, owners: make([]*account, s.places[l])}
 	}
-	for n := len(s.segments) - 1; n >= 0; n-- {
+	for n := len(s.accounts) - 1; n >= 0; n-- {
 		a := &account{segment: &s.segments[n], number: uint32(n)}
 		if !a.at(inMemory) && !a.at(onDisk) {
 			a.epoch.Store(0)
@@ -281,6 +281,9 @@ func (s *Store) segmentsFor(class Class, size int) []*account {
 
 func (s *Store) newSegment() *account {
 	place := s.takeFrame()
+	if len(s.unused) == 0 {
+		s.accounts, s.unused = append(s.accounts, nil), append(s.unused, s.begun.Add(1)-1)
+	}
 	a := &account{number: pop(&s.unused)}
 	a.segment, s.accounts[a.number] = &s.segments[a.number], a
 	a.filled.Store(0)

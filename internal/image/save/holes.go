@@ -7,16 +7,12 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// worthSeeking is how far a file's blocks must fall short of its size before
-// storage is asked where its holes are.
-const worthSeeking = 8 * item.ChunkSize
-
 // findHoles divides the file e at name into runs of whole chunks: holes, and
 // runs that have to be read. The last chunk is always to be read, because that
 // read's validation covers what was learnt here.
 func findHoles(name string, e item.Entry) []format.Extent {
 	all := format.Extent{End: e.Size}
-	if e.Size-e.Blocks*512 < worthSeeking {
+	if !e.IsSparse() {
 		return []format.Extent{all}
 	}
 	fd, err := unix.Open(name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)

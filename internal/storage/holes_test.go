@@ -1,0 +1,60 @@
+package storage
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestHolesAreNotRead(t *testing.T) {
+	t.Parallel()
+	const chunks, dataAt = 32, 20*item.ChunkSize + 5
+	s := onTmpfs(t)
+	f, err := os.Create(s.at("sparse"))
+	require.NoError(t, err)
+	_, err = f.WriteAt([]byte("data"), dataAt)
+	require.NoError(t, err)
+	require.NoError(t, f.Truncate(chunks*item.ChunkSize-7))
+	require.NoError(t, f.Close())
+	want, err := os.ReadFile(s.at("sparse"))
+	require.NoError(t, err)
+	j := s.start()
+	var got strings.Builder
+	buf := NewBuffer()
+	for index := range uint32(chunks) {
+		a, err := j.Chunk(j.Context(), j.abs("sparse"), j.stat("sparse"), index, buf)
+		require.NoError(t, err)
+		require.Equal(t, index != dataAt/item.ChunkSize && index != chunks-1, a.Hole, index)
+		got.Write(a.Body)
+	}
+	require.True(t, string(want) == got.String()) //nolint:testifylint // too long to print
+	_, bytes := j.Counts()
+	require.EqualValues(t, 2*item.ChunkSize-7, bytes)
+
+	s.write("sparse", noise(chunks*item.ChunkSize-7))
+	a, err := j.Chunk(j.Context(), j.abs("sparse"), j.stat("sparse"), chunks-2, buf)
+	require.NoError(t, err)
+	require.Error(t, a.Err(), "a hole that has since been filled")
+}
+
+func TestAPieceIsReadExactlyWhateverTheSizeOfAPage(t *testing.T) { // not parallel, since it sets that size
+	defer func(usual int) { pageSize = usual }(pageSize)
+	pageSize = 64 << 10
+	s := onStandIn(t)
+	content := noise(item.ChunkSize + 70_000)
+	s.write("large", content)
+	j := s.start()
+	file := j.stat("large")
+	for _, offset := range []int{0, 4096, 61440, item.ChunkSize + 69632} {
+		j.server.Reset()
+		want := content[offset:min(offset+item.MinPiece, len(content))]
+		a, err := j.Range(j.Context(), item.RangeOf(j.abs("large"), int64(offset), item.MinPiece), file, NewBuffer())
+		require.NoError(t, err)
+		require.Equal(t, want, string(a.Body))
+		require.EqualValues(t, len(want), j.server.Counts().Ops.Bytes)
+	}
+}
