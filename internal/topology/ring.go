@@ -57,6 +57,15 @@ func (t *Topology) Proxy(n Node, id item.ID) Node {
 	return t.Across(n, id)
 }
 
+// Deputy is Proxy for the root, which sends to every row. The next node stands for
+// its own row, or it would have links along all of that as well as along its column.
+func (t *Topology) Deputy(root Node, id item.ID) Node {
+	if proxy := t.Proxy(root, id); proxy != None || len(t.ring) <= fullMesh {
+		return proxy
+	}
+	return t.ring[(int(t.places[root].ring)+1)%len(t.ring)]
+}
+
 // Across is Proxy for a node that wants few links, even in a small job.
 func (t *Topology) Across(n Node, id item.ID) Node {
 	size := len(t.ring)

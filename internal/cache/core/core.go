@@ -177,7 +177,7 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 	case protocol.OpOffer:
 		return on(protocol.ReadOffer(request, n.Topology.Nodes()))(func(o protocol.Offer) { n.Replica.Offered(o, reply) })
 	case protocol.OpHolds:
-		return on(protocol.ReadID(request))(func(id item.ID) { reply(call.If(n.Replica.Renew(id)), nil) })
+		return on(protocol.ReadID(request))(func(id item.ID) { n.holds(from, id, reply) })
 	case protocol.OpSurvey:
 		n.survey(n.Self, slices.Clone(request), func(answers []byte) { reply(call.Done, answers) })
 	case protocol.OpCheckup, protocol.OpHedge, protocol.OpHandIn, protocol.OpSpin, protocol.OpOrder, protocol.OpRemember:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/cache/call"
+	"kestrel.example/treecache/internal/cache/health"
 	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/cache/replica"
 	"kestrel.example/treecache/internal/item"
@@ -41,17 +42,14 @@ func (n *Node) Recover(key item.Key, terms replica.Terms, done func(found bool))
 
 // recover asks an item's replicas for it, and then the nodes that others names.
 func (n *Node) recover(key item.Key, terms replica.Terms, others func(look func([]topology.Node)), done func(found bool)) {
-	id, find := n.Topology.ID(key), n.Router.Find
-	if terms.Stake == protocol.Irreplaceable {
-		find = n.Router.FindLast
-	}
-	find(id, n.Topology.Replicas(id), protocol.Demand, func(found bool) {
+	id := n.Topology.ID(key)
+	n.Router.Recover(id, terms.Stake, n.Topology.Deputy(n.Self, id), n.Topology.Replicas(id), func(found bool) {
 		if found {
 			done(true)
 			return
 		}
 		others(func(nodes []topology.Node) {
-			find(id, slices.Concat(n.Replica.Readers(id), nodes), protocol.Demand, func(found bool) {
+			n.Router.Recover(id, terms.Stake, topology.None, slices.Concat(n.Replica.Readers(id), nodes), func(found bool) {
 				if found {
 					n.Replica.Entrust(key, n.Cache.Size(id), terms, func() {})
 				}
@@ -89,11 +87,29 @@ func (n *Node) Search(key item.Key, terms replica.Terms, done func(Finding)) {
 
 // IsKept reports whether this node, one of an item's replicas or a member of the ledger keeps it.
 func (n *Node) IsKept(id item.ID, done func(bool)) {
-	n.renewFirst(id, slices.Concat([]topology.Node{n.Self}, n.Topology.Replicas(id), n.lead.Members), done)
+	n.renewFirst(id, slices.Concat([]topology.Node{n.Self}, n.replicasOrDeputy(id), n.lead.Members), done)
 }
 
 // Renew has an item's first copy count as new.
-func (n *Node) Renew(id item.ID) { n.renewFirst(id, n.Topology.Replicas(id), func(bool) {}) }
+func (n *Node) Renew(id item.ID) { n.renewFirst(id, n.replicasOrDeputy(id), func(bool) {}) }
+
+// replicasOrDeputy returns whom to ask whether an item's replicas keep it. In a large job
+// a deputy speaks for them all, or the root would come to have a link to every node.
+func (n *Node) replicasOrDeputy(id item.ID) []topology.Node {
+	if deputy := n.Topology.Deputy(n.Self, id); deputy != topology.None && n.Health.Verdict(deputy) == health.Up {
+		return []topology.Node{deputy}
+	}
+	return n.Topology.Replicas(id)
+}
+
+// holds answers a peer that asks whether this node keeps an item. As the root's deputy, it asks the replicas.
+func (n *Node) holds(from topology.Node, id item.ID, reply call.Reply) {
+	asked := []topology.Node{n.Self}
+	if from == n.lead.Root && n.Topology.Deputy(from, id) == n.Self {
+		asked = n.Topology.Replicas(id)
+	}
+	n.renewFirst(id, asked, func(kept bool) { reply(call.If(kept), nil) })
+}
 
 // renewFirst renews an item at the first of nodes that keeps it, and reports whether there is one.
 func (n *Node) renewFirst(id item.ID, nodes []topology.Node, done func(bool)) {

@@ -132,8 +132,8 @@ func (k *Replica) path(m protocol.Keep) []topology.Node {
 	if m.Holder == topology.None {
 		return k.Topology.Path(replica, k.Topology.TreeOf(m.Key))
 	}
-	proxy := k.Topology.Proxy(m.Holder, m.ID)
-	if m.Bypass != 0 && len(m.Readers) == 0 { // ranks are running, and links to all replicas would leave the trees too little of the root's uplink
+	proxy := k.Topology.Deputy(m.Holder, m.ID)
+	if proxy == topology.None && m.Bypass != 0 && len(m.Readers) == 0 { // ranks are running, and links to all replicas would leave the trees too little of the root's uplink
 		proxy = k.Topology.Across(m.Holder, m.ID)
 	}
 	if proxy != topology.None && proxy != replica {

@@ -67,7 +67,7 @@ const mostByProxy = 24 * item.ChunkSize
 // roundBusyProxy takes a proxy that has fallen behind out of m's path, if the job is small enough for the root to have
 // a link to every replica. Otherwise the weakest proxy would pace the whole input.
 func (k *Replica) roundBusyProxy(m protocol.Keep, path []topology.Node) []topology.Node {
-	if m.Holder == k.Self && k.unconfirmed[path[0]] >= mostByProxy && k.Topology.Proxy(k.Self, m.ID) == topology.None {
+	if m.Holder == k.Self && k.unconfirmed[path[0]] >= mostByProxy && k.Topology.Deputy(k.Self, m.ID) == topology.None {
 		return m.Rest[:1]
 	}
 	return path

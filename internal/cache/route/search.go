@@ -41,10 +41,10 @@ func (r *Router) Find(id item.ID, nodes []topology.Node, need protocol.Need, don
 	r.find(protocol.Peek{ID: id, Need: need}, smallItem, topology.None, nodes, done)
 }
 
-// FindLast is Find for an item that cannot be fetched again, and so is worth waiting for on a slow link.
-func (r *Router) FindLast(id item.ID, nodes []topology.Node, need protocol.Need, done func(found bool)) {
-	r.Find(id, nodes, need, done)
-	if s := r.searches.Get(id); s != nil {
+// Recover is Find for the root, by way of a proxy unless that is None. An item that cannot be fetched again is worth waiting for on a slow link.
+func (r *Router) Recover(id item.ID, stake protocol.Stake, proxy topology.Node, nodes []topology.Node, done func(found bool)) {
+	r.find(protocol.Peek{ID: id, Need: protocol.Demand}, smallItem, proxy, nodes, done)
+	if s := r.searches.Get(id); s != nil && stake == protocol.Irreplaceable {
 		s.patient = true
 	}
 }

@@ -137,7 +137,7 @@ func (r *Router) referWithheld(w *withheld) {
 func (r *Router) hurryWithheld(id item.ID, need protocol.Need) {
 	if w := r.shards.withheld.Get(id); w != nil {
 		w.hurried |= need
-		for _, taker := range append(r.Topology.Replicas(id), r.Topology.Across(r.Self, id)) { // a busy replica passes its copy on
+		for _, taker := range append(r.Topology.Replicas(id), r.Topology.Across(r.Self, id), r.Topology.Deputy(r.Self, id)) { // a busy replica passes its copy on
 			r.Network.Hurry(taker, id, need)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -61,4 +62,28 @@ func TestNodesWhoseParentsAreLateDoNotRushOtherMachines(t *testing.T) {
 	t.Logf("%d connections", *most)
 	require.Empty(t, w.errors)
 	require.Less(t, *most, 150)
+}
+
+// Ranks overtake the root's walk of their input, which then asks after chunks that they have had fetched.
+// The root has a link each way along its column of the ring, and a few for its trees and the ledger.
+func TestTheRootOfAShardedJobHasFewConnections(t *testing.T) {
+	t.Parallel()
+	limits, each := map[int]int{2400: 200}, 1
+	if *whole {
+		limits, each = map[int]int{10_624: 500, 20_000: 500}, 2
+	}
+	for nodes, limit := range limits {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			w := start(t, setup{nodes: nodes, fileOps: 3, oneLog: true, cache: 16 * GiB})
+			most := w.peakLinks()
+			launch{ranks: 1, chunks: each * nodes, sharded: true}.start(w)
+			w.finish()
+			w.wait(time.Second)
+			t.Logf("%d connections, and the root has had %d peers", *most, len(w.leader.peers))
+			require.Empty(t, w.errors)
+			require.Zero(t, w.refetches())
+			require.Less(t, *most, limit)
+			require.Less(t, len(w.leader.peers), limit)
+		})
+	}
 }
