@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -47,19 +49,18 @@ func undescribed(name string) error {
 	return fmt.Errorf("the storage of %q was not mounted when and where the job was planned", name)
 }
 
-// Entry gives an error in place of a miss that may hide this machine's storage.
+// Entry gives an error in place of an answer that may hide this machine's storage.
 func (f Fence) Entry(ctx context.Context, name string) (item.Entry, error) {
 	if paths.WithinAny(name, f.inside) {
 		return item.Entry{}, undescribed(name)
 	}
 	entry, err := f.Items.Entry(ctx, name)
-	if len(f.Outside) == 0 || !errors.Is(err, unix.ENOENT) {
-		return entry, err
-	}
-	if point := f.leadsTo(name); point != "" {
-		err = undescribed(point)
-	} else if f.hides(ctx, path.Dir(name)) {
-		err = undescribed(name)
+	switch {
+	case len(f.Outside) == 0:
+	case errors.Is(err, unix.ENOENT):
+		err = cmp.Or(f.checkWay(name), f.checkParts(ctx, path.Dir(name)), err)
+	case slices.Contains(f.Outside, name) && !f.own[name].automatic && entry.Volume == f.own.covering(path.Dir(name)).volume(0):
+		err = undescribed(name) // the root shows the directory that this machine's mount covers
 	}
 	return entry, err
 }
@@ -67,7 +68,7 @@ func (f Fence) Entry(ctx context.Context, name string) (item.Entry, error) {
 // Whole adds the ways to this machine's storage to the listing of a placeholder.
 func (f Fence) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 	dir := key.Path
-	if paths.WithinAny(dir, f.inside) || f.hides(ctx, dir) {
+	if paths.WithinAny(dir, f.inside) || f.checkParts(ctx, dir) != nil {
 		return item.Answer{}, undescribed(dir)
 	}
 	if len(f.Outside) == 0 || key.Kind != item.KindListing || f.own.covering(dir).class != local || f.rootServes(ctx, dir) {
@@ -83,27 +84,30 @@ func (f Fence) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 		if e.IsDir() {
 			way.Type = unix.DT_DIR
 		}
-		if f.leadsTo(path.Join(dir, way.Name)) != "" {
+		if f.checkWay(path.Join(dir, way.Name)) != nil {
 			names = append(names, way)
 		}
 	}
 	return item.Dirents(names).Listing().Pages(true)[key.Index], err
 }
 
-// leadsTo returns a mount point of Outside that name is on the way to, or is a local symlink into, or "".
-func (f Fence) leadsTo(name string) string {
+// checkWay returns an error if name is on the way to storage that is Outside, or is a local symlink into it.
+func (f Fence) checkWay(name string) error {
 	end := f.own.followLocalLinks(name)
 	for _, point := range f.Outside {
 		if paths.Within(point, end) || end != name && paths.Within(end, point) {
-			return point
+			return undescribed(point)
 		}
 	}
-	return ""
+	return nil
 }
 
-// hides reports whether this machine has dir on storage, and the root has mounted only parts of that.
-func (f Fence) hides(ctx context.Context, dir string) bool {
-	return paths.WithinAny(dir, f.Outside) && f.described.hasSharedBelow(dir) && !f.rootServes(ctx, dir)
+// checkParts returns an error if this machine has dir on storage, and the root has mounted only parts of that.
+func (f Fence) checkParts(ctx context.Context, dir string) error {
+	if paths.WithinAny(dir, f.Outside) && f.described.hasSharedBelow(dir) && !f.rootServes(ctx, dir) {
+		return undescribed(dir)
+	}
+	return nil
 }
 
 // rootServes reports whether the root is known to show dir itself, and not a placeholder.

@@ -132,3 +132,17 @@ func TestARootWithAPartOfThisMachinesStorageDoesNotHideTheRest(t *testing.T) {
 	_, err = listThrough(t, f, "/big")
 	assert.NoError(t, err)
 }
+
+func TestARootsBareMountPointInOtherStorageIsNotTakenForEmpty(t *testing.T) {
+	root, own := rootWith("/big", "/big/vol"), withStorageAt("/big", "/big/vol")
+	f := Fence{Items: root, Outside: []string{"/big", "/big/vol"}, own: own}
+	showAs := func(point string) error {
+		root.entries["/big/vol"] = item.Entry{Mode: unix.S_IFDIR, Volume: own[point].volume(0)}
+		_, err := f.Entry(t.Context(), "/big/vol")
+		return err
+	}
+	assert.NoError(t, showAs("/big/vol"))
+	assertFenced(t, showAs("/big"))
+	own["/big/vol"].automatic = true // as a bind mount of itself, which shows just what it covers
+	assert.NoError(t, showAs("/big"))
+}
