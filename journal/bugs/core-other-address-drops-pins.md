@@ -9,3 +9,4 @@ Case: `core-other-address-drops-pins`. Group: `later`. Status: open.
 - Shows: The listing and a missing name give ESTALE. 3 of 3 runs; the control passed each time.
 - Cause: pins.go:find needs the same `identity`, which has the source, so the root ignores the pins. description.shows accepts that same mount.
 - A fix to try: Accept a pin where the description shows the mount and the inode matches.
+- Against that fix, by the code: another server at the same path is accepted too, and the tops of two file systems often have one inode number. The planner's listing would then be served for other storage, with no error. It was not built.
