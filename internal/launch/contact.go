@@ -135,6 +135,9 @@ func (c *contact) follow(input io.Reader) {
 }
 
 func (c *contact) answerPoll() {
+	if h := c.nodes.Load(); h != nil && h.WasUsed() {
+		c.say(used, "")
+	}
 	c.say(polled, c.trouble())
 }
 

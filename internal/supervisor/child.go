@@ -46,6 +46,7 @@ const (
 	restartStateFD
 	ledgerFD
 	listenerFD
+	usersFD
 )
 
 // News is what a child writes on statusFD, as a line with a quoted detail.
@@ -68,9 +69,8 @@ type childConfig struct {
 	Node, CacheSize, DiskReserve int64
 	Incarnation                  uint64
 	IgnoreTerm                   bool
-	Overseen                     bool
 	// Passed says which of the descriptors from heartbeatFD are there.
-	Passed [listenerFD + 1 - heartbeatFD]bool
+	Passed [usersFD + 1 - heartbeatFD]bool
 }
 
 // A child is one of a node's processes, as the supervisor sees it.
@@ -96,7 +96,7 @@ type child struct {
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
-	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, DiskReserve: n.DiskReserve, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm, Overseen: n.host.verdict.overseer != nil}
+	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, DiskReserve: n.DiskReserve, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
 	start := func() (err error) {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -233,9 +233,8 @@ type Inheritance struct {
 	// gets "/" in the supervisor's mount namespace.
 	Extra *os.File
 
-	status, alarm, listener *os.File
-	heartbeat               heartbeat
-	overseen                bool
+	status, alarm, listener, users *os.File
+	heartbeat                      heartbeat
 }
 
 // Inherit calls run with this process's inheritance. When run returns, it tells
@@ -264,7 +263,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		status:    o.file(statusFD, "supervisor"),
 		alarm:     o.file(alarmFD, "alarm"),
 		heartbeat: heartbeat{o.file(heartbeatFD, "heartbeat")},
-		overseen:  o.Overseen,
+		users:     o.file(usersFD, "users"),
 	}
 	in.explain(run(in))
 	os.Exit(1)

@@ -72,6 +72,7 @@ type Host struct {
 	threadLimit uint64 // of ranks
 	verdict     verdict
 	hadRanks    atomic.Bool // of any kind
+	users       fuse.Users  // set if there is an overseer; it stays open, for WasUsed
 	spec        *os.File    // encoded once for all children
 	environ     []string    // the children's environment
 	timerSlack  time.Duration
@@ -128,6 +129,11 @@ func Start(c Config) (*Host, error) {
 	}
 	if h.spec, err = encodeForChildren(c.Spec); err != nil {
 		return nil, errors.Join(err, h.Close())
+	}
+	if c.Overseer != nil {
+		if h.users, err = fuse.NewUsers(); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
 	}
 	for _, n := range h.Nodes {
 		h.running.Go(func() { n.run(ctx) })

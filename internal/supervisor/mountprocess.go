@@ -112,7 +112,7 @@ func (n *Node) runMountProcess(ctx context.Context, g *gap, ready func()) (next 
 	if err != nil {
 		return nil, nil, err
 	}
-	c, err := n.spawn(ctx, MountProcessCommand, n.cache, theirs, n.Disk, n.RestartState)
+	c, err := n.spawn(ctx, MountProcessCommand, n.cache, theirs, n.Disk, n.RestartState, nil, nil, n.host.users.File)
 	if _ = theirs.Close(); err != nil {
 		return nil, nil, err
 	}

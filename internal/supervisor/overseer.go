@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // An Overseer stands for commands elsewhere, whose exit status tells of this machine's errors. See fuse.Oversight.
@@ -27,17 +28,21 @@ type Overseer interface {
 
 // oversight is the mount process's side of an Overseer.
 func (in Inheritance) oversight() *fuse.Oversight {
-	if !in.overseen {
+	if in.users == nil {
 		return nil
 	}
 	return &fuse.Oversight{
-		Used: func() { in.tell(wasUsed, "") },
+		Users: fuse.Users{File: in.users},
+		Used:  func() { in.tell(wasUsed, "") },
 		Ask: func(h fuse.Harm) {
 			text, _ := json.Marshal(h) // never fails
 			in.tell(wouldHarm, string(text))
 		},
 	}
 }
+
+// WasUsed reports whether a process whose errors count may have used a mount. It is exact, where Overseer.Used may lag or be lost.
+func (h *Host) WasUsed() bool { return h.users.File != nil && !proc.Pending(h.users.File) }
 
 // rule answers the detail of wouldHarm.
 func (n *Node) rule(detail string) {

@@ -1,9 +1,13 @@
 package fuse
 
 import (
+	"encoding/binary"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -35,6 +39,8 @@ const (
 type Oversight struct {
 	// Ask has the supervisor send a Ruling. It may block.
 	Ask func(Harm)
+	// Users counts the callers whose errors may count.
+	Users Users
 	// Used is called when the first process whose errors count has used the mount.
 	Used func()
 	// EndJob, if set, is called for an error that no command will report. Otherwise its process is killed.
@@ -67,19 +73,38 @@ func (o *Oversight) rule(r Ruling) {
 // opOpen may be the only sign of use, if the file was warmed.
 const opOpen = 14
 
-// noteUse is told of each caller that asks about a file.
+// Users is a count of callers that the supervisor shares with its mount processes. A caller is counted before it has any
+// answer, so the supervisor knows of it even if the mount process then stalls or dies. Its file is readable unless the count is 0.
+type Users struct{ *os.File }
+
+// NewUsers returns a count of 0.
+func NewUsers() (Users, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_SEMAPHORE|unix.EFD_CLOEXEC)
+	if err != nil {
+		return Users{}, err
+	}
+	return Users{os.NewFile(uintptr(fd), "users")}, nil
+}
+
+// Neither of these can fail or wait.
+func (u Users) add()    { _ = binary.Write(u, binary.NativeEndian, uint64(1)) }
+func (u Users) remove() { _, _ = u.Read(make([]byte, 8)) }
+
+// noteUse is told of each caller that asks about a file, before that is answered.
 func (g *guard) noteUse(c caller) {
 	o := g.Ranks.Oversight
 	if o == nil || o.used.Load() {
 		return
 	}
-	if _, seen := o.exempt.LoadOrStore(c, true); seen {
+	if _, seen := o.exempt.Load(c); seen || c.isOwn() { // one of treecache's own may yet become a rank
 		return
 	}
-	go func() {
-		if c.isOwn() {
-			o.exempt.Delete(c) // it may become a rank
-		} else if !g.identify(c).TakesPlainErrors && !o.used.Swap(true) {
+	o.exempt.Store(c, true)
+	o.Users.add()
+	go func() { // the caller may hold a lock that this look needs
+		if g.identify(c).TakesPlainErrors {
+			o.Users.remove()
+		} else if !o.used.Swap(true) {
 			o.Used()
 		}
 	}()
