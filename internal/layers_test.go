@@ -13,7 +13,7 @@ import (
 )
 
 // layers lists the folders of internal from the top down, as docs/architecture.md does.
-var layers = strings.Fields(`site/checkup site/helper launch site/handover site/listener supervisor mount cache root ledger prefetch
+var layers = strings.Fields(`site/checkup site/helper launch control site/handover site/listener supervisor mount cache root ledger prefetch
 	image storage topology view status site/rpc job item window sys`)
 
 func TestNoImportRunsUpwards(t *testing.T) {
