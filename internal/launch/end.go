@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/launch/relay"
 )
 
@@ -94,9 +93,6 @@ func (f *Fleet) poll() (silent []string) {
 	if !f.serving.Load() {
 		return nil
 	}
-	f.verdict.mu.Lock()
-	f.verdict.late = slices.Clone(f.late)
-	f.verdict.mu.Unlock()
 	awaited, _ := f.tracker.partition(listening)
 	close(f.polling)
 	for until := time.Now().Add(stopTime); len(awaited) > 0 && time.Now().Before(until); time.Sleep(pollEvery) {
@@ -187,9 +183,6 @@ func (f *Fleet) rejoin(host string, last word) {
 	if len(f.verdict.unheard(host)) == 0 {
 		return
 	}
-	f.verdict.mu.Lock()
-	f.verdict.found[host] = []control.Presence{control.Down, control.Stalled, control.Gone}[found]
-	f.verdict.mu.Unlock()
 	if found == responsive || found == stalled && slices.Contains(f.late, host) {
 		f.verdict.noteGap(host, upWithoutCache)
 	}
@@ -206,7 +199,5 @@ func (f *Fleet) conclude() error {
 	if unclean := errors.Join(append(f.unclean, f.release())...); unclean != nil { // which has harmed no rank
 		f.notify("%v", unclean)
 	}
-	j, old := f.facts(), f.failure()
-	mustAgree(old, j.Judge(), j)
-	return old
+	return f.failure()
 }

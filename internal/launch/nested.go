@@ -22,11 +22,7 @@ func (f *Fleet) workersMayHaveMissed(absent bool) bool {
 	if f.onSite() { // where only a tree in place can leave a gap, and no step of the launch's own shows where the user's began
 		return true
 	}
-	if len(f.verdict.rankless(f.verdict.usedHosts())) > 0 {
-		return true
-	}
-	f.verdict.otherSteps = absent && f.mayHaveNested(f.verdict.heard())
-	return f.verdict.otherSteps
+	return len(f.verdict.rankless(f.verdict.usedHosts())) > 0 || absent && f.mayHaveNested(f.verdict.heard())
 }
 
 // stepVariable gives a task the number of its step.

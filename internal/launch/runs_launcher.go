@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -257,24 +256,6 @@ func (f *Fleet) judgeRun(id job.RunID, launches bool) {
 	number := int(d.checks.Load()) + 1
 	f.checkUpTo(number)
 	lost := d.where(hosting, func(h hostNews) bool { return h.checked < number || h.trouble != "" })
-	j, old := f.facts(), f.gapFailure()
-	for i := range j.Hosts {
-		h := &j.Hosts[i]
-		h.Late = slices.Contains(f.late, h.Name)
-		d.update(h.Name, func(news *hostNews) {
-			if h.Hosting, h.Presence = slices.Collect(maps.Keys(news.hosting)), control.Down; news.checked >= number {
-				h.Presence = control.Present
-			}
-		})
-	}
-	if len(lost) > 0 {
-		old = f.lostInUse(lost[0])
-	} else if launches {
-		old = nil
-	}
-	if !f.isStopping() {
-		mustAgree(old, j.JudgeRun(id, launches), j)
-	}
 	switch gap := f.gapFailure(); {
 	case f.isStopping():
 	case len(lost) > 0:

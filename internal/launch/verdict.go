@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-
-	"kestrel.example/treecache/internal/control"
 )
 
 // These are news of a host's ranks, and no stages.
@@ -39,16 +37,10 @@ type verdict struct {
 	mute string
 	// callsWait says that a machine with no cache keeps all calls on it waiting, so that it has no gap.
 	callsWait bool
-
-	// These are for facts.
-	gaps       map[string][]string
-	found      map[string]control.Presence
-	late       []string
-	otherSteps bool
 }
 
 func newVerdict() *verdict {
-	return &verdict{gaps: map[string][]string{}, found: map[string]control.Presence{}, occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}, used: map[string]bool{}, moreUsed: make(chan struct{}, 1)}
+	return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}, used: map[string]bool{}, moreUsed: make(chan struct{}, 1)}
 }
 
 func (v *verdict) harm() error {
@@ -63,7 +55,6 @@ const upWithoutCache, joinedLate = "was up without its cache", "joined the cache
 func (v *verdict) noteGap(host, what string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.gaps[host] = append(v.gaps[host], what)
 	v.gap = cmp.Or(v.gap, host+" "+what)
 }
 
