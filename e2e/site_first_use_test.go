@@ -46,11 +46,12 @@ cut -d, -f1 said || true
 as-user srun --input=/treecache/shared/storage/env/data%t cat 2>said.step || echo failed
 grep ^treecache: said.step | cut -d, -f1 || true
 as-user srun --input=/treecache/shared/storage/env/data cat
-await idle; await clean`, "treecache")
+await idle; await clean`, "treecache", shortCredentials)
 	assert.Equal(t, `failed
 treecache: Slurm cannot open "/treecache/shared/storage/env/data" as standard input
 failed
 treecache: Slurm cannot open "/treecache/shared/storage/env/data%t" as standard input
+treecache: srun ends in 23 s
 cached
 `, c.stdout)
 }

@@ -73,46 +73,62 @@ int slurm_spank_task_init(spank_t spank, int argc, char **argv)
 END
 echo required /shared/container.so >>/etc/slurm/plugstack.conf`
 
+// shortCredentials shortens the wait of a step that is refused with no TaskProlog.
+const shortCredentials = "CENTRE_CONF=AuthInfo=cred_expire=20"
+
 func TestPackagedHooksRunContainersAndFailStepsThatFallToTmp(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `
 cat >bin/try <<'END'
 #!/bin/bash
-"${@:2}" &>/shared/said
-echo "$1: $(($? != 0)) $(grep -c '^treecache: a task cannot start in' /shared/said)"
+said=$("${@:2}" 2>&1)
+echo "$1: $(($? != 0)) $(grep -c '^treecache: a task cannot start in' <<<"$said")"
 END
 chmod +x bin/try
 dir=/treecache/shared/storage/env
 as-user try container env IMAGE=/shared/bin srun /treecache --version
-as-user try alone srun --exclusive --chdir=$dir true
-as-user try salloc salloc -Q --exclusive srun --chdir=$dir true
 as-user try "shared node" srun --chdir=$dir true
 as-user try "leaves the cache" env --chdir=$dir srun --exclusive --chdir=/tmp true
-batch --exclusive --nodes=2 --ntasks=2 <<JOB
+as-user sbatch --quiet --output=out --exclusive --nodes=2 --ntasks=2 <<JOB
 #!/bin/bash
 treecache start --quiet --in-place /shared/storage/env >/dev/null
-try cover env --chdir=storage/env srun true
-try long srun --chdir=$dir sleep 1000
 try "own prolog" srun --prolog=/bin/true --chdir=$dir true
+try cover env --chdir=storage/env srun -N1 -n1 --relative=0 touch /shared/ran >cover &
+try long srun -N1 -n1 --relative=1 --chdir=$dir sleep 1000
+wait; cat cover
 try next srun true
 JOB
-as-user sbatch --quiet --wait --exclusive --chdir=/treecache/shared --output=/shared/script-%j --wrap 'touch /shared/ran' || true
-cut -d, -f1 script-[0-9]*
-await idle; await clean
+as-user try alone srun --exclusive --chdir=$dir touch /shared/ran >alone & alone=$!
+as-user try salloc salloc -Q --exclusive srun --chdir=$dir touch /shared/ran >salloc
+wait $alone; await idle; await clean
+cat alone salloc out
 [ ! -e ran ]
-sinfo --noheader --format='%D %T'`, "treecache", "shared-nodes", "work-on-storage", containerPlugin, release)
+sinfo --noheader --format='%D %T'`, "treecache", "shared-nodes", "work-on-storage", containerPlugin, shortCredentials, release)
 		assert.Equal(t, `container: 0 0
-alone: 1 1
-salloc: 1 1
 shared node: 0 0
 leaves the cache: 0 0
-cover: 1 1
-long: 1 1
+alone: 1 1
+salloc: 1 1
 own prolog: 1 1
+long: 1 1
+cover: 1 1
 next: 0 0
-treecache: a task cannot start in "/treecache/shared"
 4 idle
 `, c.stdout)
+	})
+}
+
+func TestAScriptThatWouldFallToTmpFailsWithAStatus(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `
+submit() { as-user sbatch --quiet --wait --chdir=/treecache/shared "$@" --wrap 'touch /shared/ran' || echo failed; }
+submit --array=1-2 --output=/shared/script-%a >array & array=$!
+submit --nodes=2 --no-requeue --output=/shared/script-wide
+wait $array; await idle; await clean
+cat array; grep -c '^treecache: a task cannot start in "/treecache/shared"' script-*
+[ ! -e ran ]
+sinfo --noheader --format='%D %T'`, "treecache", shortCredentials, release)
+		assert.Equal(t, "failed\nfailed\nscript-1:1\nscript-2:1\nscript-wide:1\n4 idle\n", c.stdout)
 	})
 }
 

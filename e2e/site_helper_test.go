@@ -331,6 +331,11 @@ try run as-user salloc -Q --exclusive treecache run -q -- srun cat data
 cd /shared
 try cover as-user salloc -Q --exclusive bash -c 'ssh $SLURM_NODELIST "SLURM_JOB_ID=$SLURM_JOB_ID treecache start -q --in-place /shared/storage/env >/dev/null 2>&1"
 	cd storage/env; srun pwd'
+mkdir backing/env/sub backing/env2; ln -s storage/env/sub covered
+try "cover by option" as-user salloc -Q --exclusive bash -c 'there() { ssh $SLURM_NODELIST "SLURM_JOB_ID=$SLURM_JOB_ID treecache $* >/dev/null 2>&1"; }
+	there start -q --in-place /shared/storage/env
+	for dir in storage/env covered storage/env2 storage; do srun --chdir=/shared/$dir pwd; done
+	there stop; srun --chdir=/shared/covered pwd'
 await idle; await clean`, "treecache", "shared-nodes", "work-on-storage", release, withTaskProlog)
 		const refused = `: 1 treecache: a task cannot start in "/treecache/shared/storage/env"`
 		assert.Equal(t, "salloc"+refused+`
@@ -340,6 +345,11 @@ shared node: 0 /treecache/shared/storage/env
 really /tmp: 0 /tmp
 run: 0 cached
 cover: 1 treecache: a task cannot start in "/shared/storage/env"
+cover by option: 0 /shared/storage
+/shared/storage/env/sub
+/shared/storage/env2
+treecache: a task cannot start in "/shared/covered"
+treecache: a task cannot start in "/shared/storage/env"
 `, c.stdout)
 	})
 }
@@ -355,14 +365,14 @@ scancel 1; await idle`, "treecache", "shared-nodes",
 
 func TestAStepIsRefusedItsCachedDirectoryThoughANodeCannotBeTold(t *testing.T) {
 	c := inCentre(t, `on n1 mount --bind /bin/false /usr/bin/sbcast
-batch -w n1 --wrap 'cd /treecache/shared/storage/env; /usr/bin/srun true || echo refused'`, "treecache")
+batch -w n1 --wrap 'cd /treecache/shared/storage/env; /usr/bin/srun true || echo refused'`, "treecache", shortCredentials)
 	assert.Equal(t, "refused\n", c.stdout)
 }
 
 func TestAScriptIsRefusedItsCachedDirectoryThoughSlurmIsSlowToAnswer(t *testing.T) {
 	c := inCentre(t, `cp /usr/bin/scontrol real; printf '#!/bin/sh\nmkdir /tmp/asked && exit 1; exec /shared/real "$@"' >slow; chmod +x slow
 on n1 mount --bind /shared/slow /usr/bin/scontrol
-as-user sbatch --quiet -w n1 --chdir=/treecache/shared --output=/shared/out --wrap 'echo ran'; await idle; cat out`, "treecache", "CENTRE_SLURM=")
+as-user sbatch --quiet -w n1 --chdir=/treecache/shared --output=/shared/out --wrap 'echo ran'; await idle; cat out`, "treecache", "CENTRE_SLURM=", shortCredentials)
 	assert.Regexp(t, "^treecache: a task cannot start in", c.stdout)
 	assert.NotContains(t, c.stdout, "ran\n")
 }

@@ -10,12 +10,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/rpc"
@@ -25,13 +28,13 @@ import (
 )
 
 // slurmstepd enters a task's directory while its real user is root, whom a centre's cache keeps out. It then starts the task in /tmp,
-// and does not tell it which directory was meant. Only srun's host knows that, so srun's hooks cancel the step and fail it.
-// A TaskProlog can also keep the task from starting at all. But that is optional, since Slurm looks for it inside a step's container.
+// and does not tell it which directory was meant. Only srun's host knows that, so srun's prolog holds the step until Slurm will no longer start it.
+// A TaskProlog stops the task with no wait. But that is optional, since Slurm looks for it inside a step's container.
 
 // refusalFile holds the reason why this process's step may not run, or is empty if that is meant to start in /tmp.
 func refusalFile() string { return rpc.UserDir + "/refused-" + os.Getenv(stepVariable) }
 
-// SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal, and cancels the step.
+// SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal, and fails the step.
 // It sends an empty one for a step in /tmp, if CheckTaskInTmp would otherwise go by another directory.
 func SrunProlog(ctx context.Context) error {
 	handover.HastenForStep()
@@ -39,15 +42,37 @@ func SrunProlog(ctx context.Context) error {
 	if err != nil || !step.refuse(ctx) {
 		return err
 	}
-	// Slurm starts the tasks all the same, and kills them at once. To kill srun now would leave the step holding its CPUs.
+	// Slurm would start the tasks all the same, and only then kill them. To kill srun now would leave the step holding its CPUs.
+	defer step.outwaitCredential(ctx)
 	cancel := exec.CommandContext(ctx, step.commands+"/scancel", schedulersJob()+"."+os.Getenv(stepVariable))
 	return errors.Join(unix.Prlimit(os.Getppid(), unix.RLIMIT_LOCKS, &refusedMark, nil), cancel.Run())
+}
+
+// These find settings in what scontrol shows of Slurm's configuration.
+var (
+	ourTaskProlog  = regexp.MustCompile(`(?m)^TaskProlog .*/treecache/taskprolog$`)
+	credentialLife = regexp.MustCompile(`cred_expire=(\d+)`)
+)
+
+// outwaitCredential returns once the step's hosts would refuse to start its tasks.
+func (s hookedStep) outwaitCredential(ctx context.Context) {
+	const clockSkew = 3
+	shown, _ := exec.CommandContext(ctx, s.commands+"/scontrol", "show", "config").Output() // then Slurm's defaults count
+	if ourTaskProlog.Match(shown) {
+		return
+	}
+	seconds := 120
+	if set := credentialLife.FindSubmatch(shown); set != nil {
+		seconds, _ = strconv.Atoi(string(set[1])) // it is digits
+	}
+	fmt.Fprintf(os.Stderr, "treecache: srun ends in %d s, since Slurm would start the tasks if it went on sooner\n", seconds+clockSkew)
+	time.Sleep(time.Duration(seconds+clockSkew) * time.Second) // not even Ctrl-C may end this
 }
 
 // refusedMark is set on a refused srun, as a limit that Linux ignores. A file could outlast that process.
 var refusedMark = unix.Rlimit{Cur: 7, Max: 7}
 
-// SrunEpilog is run by srun, and kills it if its step was refused, since a short task can exit 0 before it is cancelled.
+// SrunEpilog is run by srun, and kills it if its step was refused, in case a short task has run and exited 0.
 // It makes the check itself if the user has put another prolog in SrunProlog's place.
 func SrunEpilog(ctx context.Context) error {
 	step, err := stepOfParent()
@@ -87,8 +112,8 @@ func (s hookedStep) refuse(ctx context.Context) bool {
 	why, leavesForTmp := "", false
 	tmp, _ := filepath.EvalSymlinks("/tmp") // Slurm itself needs that
 	for _, dir := range taskDirs(s.srun) {
-		if err := checkWorkDir(dir); err != nil {
-			why = err.Error()
+		if leadsIntoCache(dir) || s.isCoveredElsewhere(ctx, dir) {
+			why = cannotEnter(dir).Error()
 			break
 		}
 		resolved, _ := filepath.EvalSymlinks(dir) // only other hosts may have it
@@ -101,11 +126,28 @@ func (s hookedStep) refuse(ctx context.Context) bool {
 			}
 		}
 	}
-	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, refusalFile(), why)) || why == "" {
+	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, schedulersJob(), refusalFile(), why)) || why == "" {
 		return false
 	}
 	fmt.Fprintln(os.Stderr, "treecache:", why)
 	return true
+}
+
+// isCoveredElsewhere asks the step's hosts whether the way to dir leads through one of their covers, if srun cannot see those itself.
+func (s hookedStep) isCoveredElsewhere(ctx context.Context, dir string) bool {
+	hosts, _ := hostlist.Parse(os.Getenv("SLURM_JOB_NODELIST")) // then they are asked
+	if slices.Contains(hosts, hostlist.Host{Name: job.Getenv(s.srun.Environ, "SLURMD_NODENAME")}) {
+		return false
+	}
+	var ends []string // the way's deepest points: each symlink, and the directory itself
+	symlinks.Resolve(dir, func(step string) string {
+		ends = append(slices.DeleteFunc(ends, func(end string) bool { return job.Within(step, end) }), step)
+		target, _ := os.Readlink(step) // most are none
+		return target
+	})
+	return slices.ContainsFunc(ends, func(end string) bool {
+		return errors.Is(s.send(ctx, schedulersJob()+"."+os.Getenv(stepVariable), rpc.Covers+end+"/probe", ""), unix.ENOTDIR)
+	})
 }
 
 // eachTasksFile matches a name that slurmstepd opens. Any other is opened by srun.
@@ -115,13 +157,11 @@ var eachTasksFile = regexp.MustCompile(`[^%]%\d*[utnN]`)
 // Any other failure, as for a node that is down, tells nothing.
 func hasHolders(sending error) bool {
 	j, none := rpc.ReadJob()
-	return !errors.Is(sending, errNoHelperSocket) || none == nil && j.ID == schedulersJob()
+	return !errors.Is(sending, unix.ENOENT) || none == nil && j.ID == schedulersJob()
 }
 
-var errNoHelperSocket = errors.New("the job's hosts lack " + rpc.UserDir)
-
-// send writes a file on each of the job's hosts.
-func (s hookedStep) send(ctx context.Context, file, text string) error {
+// send writes a file on each host of a job or step.
+func (s hookedStep) send(ctx context.Context, to, file, text string) error {
 	fd, err := unix.MemfdCreate("text", unix.MFD_CLOEXEC)
 	if err != nil {
 		return err
@@ -131,19 +171,22 @@ func (s hookedStep) send(ctx context.Context, file, text string) error {
 	if _, err := content.WriteString(text); err != nil {
 		return err
 	}
-	send := exec.CommandContext(ctx, s.commands+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", file)
+	send := exec.CommandContext(ctx, s.commands+"/sbcast", "--force", "--jobid", to, "/dev/stdin", file)
 	send.Stdin = content
 	said, err := send.CombinedOutput()
-	if err != nil && strings.Contains(string(said), "No such file or directory") {
-		return errNoHelperSocket
+	switch {
+	case strings.Contains(string(said), "Not a directory"):
+		return unix.ENOTDIR
+	case strings.Contains(string(said), "No such file or directory"):
+		return unix.ENOENT
 	}
 	return err
 }
 
-// batchErrors finds where a script's errors go, in what scontrol shows of its job.
-var batchErrors = regexp.MustCompile(`(?s) BatchFlag=[1-9].*
+// batchErrors finds where a script's errors go, in what scontrol shows of its job. Other components, or other tasks of an array, come after that.
+var batchErrors = regexp.MustCompile(`(?s) BatchFlag=[1-9].*?
  +StdErr=([^
-]*).*
+]*).*?
  +StdOut=([^
 ]*)`)
 
@@ -153,14 +196,9 @@ func CheckJobsDir() error {
 	return cmp.Or(err, checkInput(j.Input), checkWorkDir(j.WorkDir))
 }
 
-// RefuseScript is run before such a job starts, and cancels it if it has a batch script. It fails if Slurm does not answer.
+// RefuseScript is run before such a job starts, and puts the reason in its output if it has a batch script. It fails if Slurm does not answer.
 func RefuseScript(ctx context.Context) error {
 	j, _ := rpc.ReadJob() // then it has no directory
-	badInput := checkInput(j.Input)
-	why := cmp.Or(badInput, checkWorkDir(j.WorkDir))
-	if why == nil {
-		return nil
-	}
 	shown, err := exec.CommandContext(ctx, "scontrol", "show", "job", j.ID).Output()
 	files := batchErrors.FindStringSubmatch(string(shown))
 	if files == nil {
@@ -169,12 +207,9 @@ func RefuseScript(ctx context.Context) error {
 	output, err := os.OpenFile(cmp.Or(files[1], files[2]), os.O_WRONLY|os.O_APPEND|os.O_CREATE|unix.O_NONBLOCK, 0o600)
 	if err == nil {
 		defer output.Close()
-		_, _ = fmt.Fprintln(output, "treecache:", why) // there is no other way to tell
+		_, _ = fmt.Fprintln(output, "treecache:", CheckJobsDir()) // there is no other way to tell
 	}
-	if badInput != nil {
-		return nil //nolint:nilerr // Slurm fails that job itself, and gives it a status
-	}
-	return exec.CommandContext(ctx, "scancel", "--quiet", j.ID).Run()
+	return nil
 }
 
 // shellDirVariable is set by the packaged TaskProlog to the PWD that the task has from srun.
@@ -216,6 +251,10 @@ func checkWorkDir(dir string) error {
 	if !leadsIntoCache(dir) {
 		return nil
 	}
+	return cannotEnter(dir)
+}
+
+func cannotEnter(dir string) error {
 	return fmt.Errorf("a task cannot start in %q, since Slurm cannot enter the cache and would use /tmp: "+
 		"change directory in the task itself, as in `srun --chdir=/ env --chdir=DIR PROGRAM`", filepath.Clean(dir))
 }

@@ -29,6 +29,6 @@ func TestOnlyAMissingDirectoryShowsThatAJobHasNoHolders(t *testing.T) {
 		write := exec.CommandContext(t.Context(), "install", "/dev/stdin", step.commands+"/sbcast") // so that no child of this process has it open
 		write.Stdin = strings.NewReader("#!/bin/sh\necho 'sbcast: error: REQUEST_FILE_BCAST(n1): " + said + "' >&2; exit 1")
 		require.NoError(t, write.Run())
-		assert.Equal(t, has, hasHolders(step.send(t.Context(), "file", "text")), said)
+		assert.Equal(t, has, hasHolders(step.send(t.Context(), "1", "file", "text")), said)
 	}
 }

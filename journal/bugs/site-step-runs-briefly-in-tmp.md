@@ -1,11 +1,23 @@
-# With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script
-Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: open.
+# With no `TaskProlog`, a refused step could run for a moment in `/tmp`, and `sbatch --wait` exited 0 for a refused script
+Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: fixed.
 
 **Found by** the developer (a model) who took the `TaskProlog` out.
 
-**How it showed.** The step fails and says why, but a short task has run. A refused script never runs, and its job is CANCELLED with the reason in its output, but with exit code 0. By the code, an `srun` on a login node in a directory that is cached in place is not caught at all.
+**How it showed.** The step fails and says why, but a short task has run. A refused script never runs, and its job is CANCELLED with the reason in its output, but with exit code 0.
 
 **Cause.** Slurm launches a step whatever its `SrunProlog` does, and gives no status to a job that is cancelled in its prolog.
+
+**Fix.** The `SrunProlog` holds a refused step until its credential has expired. The nodes then refuse the launch, and `srun` itself frees the step's CPUs. A centre with the `TaskProlog` needs no wait.
+The prolog requeues a refused script, and gives it a deadline that it cannot meet. It ends as DEADLINE with a status, and needs no second start.
+
+**Cost.** The reason is printed at once, but `srun` ends only after 123 s, or 3 s more than the centre's `cred_expire`. Ctrl-C does not shorten that, since the tasks would then start.
+If the prolog is killed, or a node's clock is over 3 s behind the controller's, a task can still run for a moment. The step is cancelled and fails, as before.
+A refused script ends after a few seconds, or about two minutes if its nodes' epilogs take over 3 s. If Slurm refuses the requeue or the deadline, it is cancelled as before, with no status.
+An `srun` with its own `--prolog` is [a limit](centre-step-still-in-tmp.md).
+
+**Tests.** `TestPackagedHooksRunContainersAndFailStepsThatFallToTmp` and `TestAScriptThatWouldFallToTmpFailsWithAStatus`.
+
+## What was tried
 
 **Attempts to give the script a status,** each from the prolog on Slurm 24.11. `sbatch --wait` exited 0 after all of them.
 
@@ -43,6 +55,17 @@ It was not built: it needs Slurm's Lua plugin, a centre has only one such file, 
 | a script named `srun`, first on `PATH`, with the filter's test | Exact on a job's node, and no task runs. `/usr/bin/srun` passes it by, and every step of every job would go through it. |
 | from the prolog, as the user: set `Requeue=1`, `scontrol requeue`, then set `StdIn` to a file that cannot be opened, and `StartTime=now+3` | **The script never runs, the job is FAILED, and `sbatch --wait` exits 1** after 10 s, also with `--no-requeue`. The node stays idle. |
 
-**Why it stays open.** The last two need no plugin, so this is no limit. Neither was built.
-The requeued job must queue again for all its nodes only to fail, where now it is cancelled at once. It was tried on one node, and its output file was not made, so it did not say why.
-Left to try: to shrink that job before its second start, and to do this on several nodes, whose prologs run at once.
+**The last round** (a model) ran each of these once on 22.05 and once on 24.11. The scripts had three nodes, and the steps two.
+
+| attempt | result |
+|---|---|
+| that requeue, shrunk to one node | FAILED after 10 s. 22.05 cannot change `StdIn`, and ran the script; `StdOut` does on both. |
+| the same where the partition has `MinNodes=2`, with `NumNodes=1-1` or `1-3` | Slurm accepts the change, and the job stays pending with `PartitionNodeLimit`. Not kept. |
+| `EndTime=now`, and wait in the prolog | TIMEOUT after 27 s, and `sbatch --wait` exits 0. |
+| requeue, and a `Deadline`, as the user | "Access/permission denied" |
+| as root, with no time limit | Still pending after 75 s. |
+| as root, with `TimeLimit=1`, and `StartTime=now` or none | The requeue puts the start two minutes away. 24.11 gave DEADLINE and exit 1 after a minute, also while other jobs had all nodes. 22.05 was still pending after 75 s. |
+| with `StartTime=now+3` | **Kept.** Exit 1 after 10 s, also for an array, and with `--no-requeue` and `--time-min`. |
+| that for a heterogeneous job | With each component's prolog at it, the job was CANCELLED on 24.11. With only the first's, both components end as DEADLINE within a minute. |
+| leave `srun` 0 to 9 more descriptors, so that its launch fails and it cleans up | With up to 6 no task runs, but the step keeps its CPUs. With more, some or all tasks run. |
+| sleep 123 s in the `SrunProlog` | **Kept.** "Job credential expired", no task runs, and the step is gone. |

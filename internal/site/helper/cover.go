@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -69,8 +70,10 @@ func (h *helper) addCover(c cover, cached *os.File) error {
 	if err != nil {
 		h.tenant.Store(t)
 		c.close()
+		return err
 	}
-	return err
+	mark := rpc.Covers + c.path // it takes the place of those for covers below this one
+	return errors.Join(os.RemoveAll(mark), os.MkdirAll(filepath.Dir(mark), 0o755), os.WriteFile(mark, nil, 0o600))
 }
 
 func (n namespace) pathOf(f *os.File) (path string, err error) {

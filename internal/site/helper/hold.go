@@ -122,7 +122,7 @@ func (h *helper) giveBack(t *tenant) error {
 	}
 	uncover(t)
 	h.tenant.Store(nil)
-	return t.hold.mountProcess.Close()
+	return errors.Join(os.RemoveAll(rpc.Covers), t.hold.mountProcess.Close())
 }
 
 func uncover(t *tenant) {

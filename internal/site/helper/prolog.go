@@ -86,12 +86,15 @@ func Prolog(j Job) error {
 
 // checkScript gives storage only a moment, since every job waits for that. One that is to be refused waits for Slurm too.
 func (j *Job) checkScript() {
-	run := func(command string) error { return j.Run(listenerGrace, "", j.AsUser(j.Program, "site", command)) }
-	if exit, ok := errors.AsType[*exec.ExitError](run(rpc.WorkDirCommand)); !ok || exit.ExitCode() != 1 {
+	err := j.Run(listenerGrace, "", j.AsUser(j.Program, "site", rpc.WorkDirCommand))
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
 		return
 	}
-	for began := time.Now(); run(rpc.RefuseCommand) != nil && time.Since(began) < j.SlurmTime; {
-		time.Sleep(rpc.Tick)
+	began := time.Now()
+	for _, command := range [][]string{j.AsUser(j.Program, "site", rpc.RefuseCommand), rpc.SlurmFail(j.ID, j.Restarts)} {
+		for j.Run(listenerGrace, "", command) != nil && time.Since(began) < j.SlurmTime {
+			time.Sleep(rpc.Tick)
+		}
 	}
 }
 

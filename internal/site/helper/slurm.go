@@ -38,7 +38,10 @@ func SlurmJob() (j Job, whole bool, err error) {
 	} else if !conf.externStep {
 		j.Refusal = file + " lacks PrologFlags=Contain"
 	}
-	j.WorkDir, j.Input, j.KillWait = os.Getenv("SLURM_JOB_WORK_DIR"), os.Getenv("SLURM_JOB_STDIN"), conf.killWait()
+	if !j.Heterogeneous || os.Getenv("SLURM_HET_JOB_ID") == j.ID { // only the first component has the script
+		j.WorkDir, j.Input = os.Getenv("SLURM_JOB_WORK_DIR"), os.Getenv("SLURM_JOB_STDIN")
+	}
+	j.KillWait = conf.killWait()
 	j.Cancel, j.Env = rpc.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript, j.SlurmTime = !slices.Contains(conf.files, Hooks+"/taskprolog"), conf.fitted(5*time.Minute, "prologtimeout")
 	j.Needs = slices.Concat(conf.files, slurmPrograms())

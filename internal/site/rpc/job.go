@@ -52,7 +52,7 @@ type Job struct {
 	Place
 }
 
-// These follow "treecache site" in the commands by which the prolog has the user check WorkDir and Input and, if that fails, refuse a batch job.
+// These follow "treecache site" in the commands by which the prolog has the user check WorkDir and Input and, if that fails, tell a batch job why it is refused.
 const (
 	WorkDirCommand = "workdir"
 	RefuseCommand  = "refuse"

@@ -23,6 +23,8 @@ const (
 	JobFile = Dir + "/job.json"
 	// UserDir belongs to the job's user, for sockets and small files.
 	UserDir = Dir + "/user"
+	// Covers has an empty file at the path of each directory that is cached in place, so that sbcast can ask for them from another machine.
+	Covers = Dir + "/covers"
 	// SourcePrefix and the job's ID are the source, in the mount table, of all that a site helper mounts.
 	SourcePrefix = "treecache-job-"
 )

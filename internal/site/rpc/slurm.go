@@ -12,3 +12,11 @@ var slurmCancel string
 func SlurmCancel(id string, restarts int) []string {
 	return []string{"/bin/sh", "-c", slurmCancel, "treecache-cancel", id, strconv.Itoa(restarts)}
 }
+
+//go:embed slurm-fail.sh
+var slurmFail string
+
+// SlurmFail returns the command by which root's prolog fails a Slurm job, if that has a batch script.
+func SlurmFail(id string, restarts int) []string {
+	return []string{"/bin/sh", "-c", slurmFail, "treecache-fail", id, strconv.Itoa(restarts)}
+}
