@@ -74,7 +74,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 		return nil, err
 	}
 	if !f.dryRun {
-		allocation.PrepareHome(f.options.Parent)
+		launch.PrepareHome(allocation, f.options.Parent)
 	}
 	spec, o, err := f.planOn(ctx, allocation, command)
 	if err != nil {
@@ -93,7 +93,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 
 // planOn returns all that launch.Start needs.
 func (f *launchFlags) planOn(ctx context.Context, allocation launch.Allocation, command []string) (*job.Spec, launch.Options, error) {
-	f.isScript = func(isShell bool) bool { return allocation.IsScript(command, isShell) }
+	f.isScript = func(isShell bool) bool { return launch.IsScript(allocation, command, isShell) }
 	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
 	spec, err := f.plan(ctx, nodesOn(allocation.Hosts, 1), command)
 	if err != nil {

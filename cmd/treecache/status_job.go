@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/helper"
 	"kestrel.example/treecache/internal/status"
 )
@@ -87,7 +88,7 @@ func (j numberedJob) askHere(ctx context.Context, question string) ([]byte, erro
 }
 
 func (j numberedJob) askFirstHost(ctx context.Context, question string) ([]byte, error) {
-	id, host, err := launch.FindSlurmJob(ctx, string(j))
+	id, host, err := hosts.FindSlurmJob(ctx, string(j))
 	if err != nil {
 		return nil, err
 	}

@@ -90,8 +90,8 @@ func (s shells) ask(ctx context.Context, f *Fleet, host, command string) ([]byte
 }
 
 // output returns what argv prints on a host.
-func (s shells) output(ctx context.Context, f *Fleet, host string, argv ...string) ([]byte, error) {
-	c := s.command(ctx, host, append([]string{"/bin/sh", "-c", tellStep}, argv...))
+func (shells) output(ctx context.Context, f *Fleet, host string, argv ...string) ([]byte, error) {
+	c := f.allocation.Command(ctx, host, append([]string{"/bin/sh", "-c", tellStep}, argv...))
 	var stderr bytes.Buffer
 	c.Stderr = &stderr
 	out, err := c.Output()

@@ -1,25 +1,23 @@
 package launch
 
 import (
-	"context"
 	"os"
-	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/launch/hosts"
 )
 
-// namesItself is an executor whose hosts answer with their names.
-type namesItself struct{ remoteShell }
-
-func (namesItself) command(ctx context.Context, host string, _ []string) *exec.Cmd {
-	return exec.CommandContext(ctx, "echo", answerMark+"\n"+host)
+// reachedBy returns hosts whose remote shell is a script, which gets a host's name as $0 and the command as $1.
+func reachedBy(script string) Allocation {
+	return Allocation{Shell: hosts.Shell{Words: []string{"sh", "-c", script}}}
 }
 
 func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
 	hosts := []string{"silent", "heard", "cut-off", "late"}
-	f := &Fleet{transport: shells{namesItself{}}, tracker: newTracker(hosts), verdict: newVerdict(), steps: &ownSteps{}}
+	f := &Fleet{transport: shells{}, allocation: reachedBy("echo " + answerMark + "; echo $0"), tracker: newTracker(hosts), verdict: newVerdict(), steps: &ownSteps{}}
 	for _, host := range hosts[:3] {
 		f.tracker.record(message{ready, host, ""}, time.Now())
 	}
@@ -33,10 +31,10 @@ func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
 }
 
 func TestAGreetingIsNoPartOfAHostsAnswer(t *testing.T) {
-	f := &Fleet{Cache: Cache{Dir: t.TempDir()}, steps: &ownSteps{}}
+	f := &Fleet{Cache: Cache{Dir: t.TempDir()}, allocation: reachedBy(`printf Welcome; exec sh -c "$1"`), steps: &ownSteps{}}
 	require.NoError(t, os.Mkdir(f.Dir+"/bin", 0o700))
 	require.NoError(t, os.Symlink("/bin/echo", f.program()))
-	answer, err := shells{remoteShell{"sh", "-c", `printf Welcome; exec sh -c "$1"`}}.ask(t.Context(), f, "elsewhere", OrderCommand)
+	answer, err := shells{}.ask(t.Context(), f, "elsewhere", OrderCommand)
 	require.NoError(t, err)
 	require.Equal(t, OrderCommand+" "+f.Dir+"\n", string(answer))
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/rpc"
 )
 
@@ -23,14 +24,14 @@ type batchJob struct {
 
 // announceBatchJob posts endsJob, if this is one. Under salloc the job's status is its command's, so nothing would be gained.
 func (f *Fleet) announceBatchJob() {
-	s, ok := f.allocation.executor.(slurm)
-	if !ok || os.Getenv("ENVIRONMENT") != "BATCH" {
+	s := f.allocation.Slurm
+	if s == nil || os.Getenv("ENVIRONMENT") != "BATCH" {
 		return
 	}
-	j := batchJob{ID: f.Job, Nodes: len(f.hosts), Env: []string{"PATH=" + filepath.Dir(s.srunPath) + ":" + defaultPath}}
+	j := batchJob{ID: f.Job, Nodes: len(f.hosts), Env: []string{"PATH=" + filepath.Dir(s.Srun) + ":" + defaultPath}}
 	j.Restarts, _ = strconv.Atoi(os.Getenv("SLURM_RESTART_COUNT")) // it is not set at first
 	for _, setting := range os.Environ() {
-		if slices.ContainsFunc(jobSettings, func(name string) bool { return strings.HasPrefix(setting, name) }) {
+		if slices.ContainsFunc(hosts.JobSettings, func(name string) bool { return strings.HasPrefix(setting, name) }) {
 			j.Env = append(j.Env, setting)
 		}
 	}

@@ -27,15 +27,13 @@ var errOwnMounts = errors.New("this script and its steps have different mount na
 // stepsHaveOwnMounts starts a step on this machine, and reports whether that is in another mount namespace than this process.
 func (f *Fleet) stepsHaveOwnMounts(ctx context.Context) bool {
 	const namespace = "/proc/self/ns/mnt"
-	s, isSlurm := f.allocation.steps()
-	_, byShells := f.transport.(shells)
 	here := slices.IndexFunc(f.hosts, isHere)
-	if !isSlurm || !byShells || here < 0 {
+	if !f.takesSteps() || here < 0 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	its, noStep := shells{s}.output(ctx, f, f.hosts[here], "readlink", namespace) // a job that is ending gets none
+	its, noStep := shells{}.output(ctx, f, f.hosts[here], "readlink", namespace) // a job that is ending gets none
 	own, err := os.Readlink(namespace)
 	return noStep == nil && err == nil && strings.TrimSpace(string(its)) != own
 }
@@ -43,19 +41,17 @@ func (f *Fleet) stepsHaveOwnMounts(ctx context.Context) bool {
 // stayBesideScript has the cache of a batch job of one node run in no step, if a step could not serve the script.
 // It then ends with the script, even if ranks are still saving their work, so an srun line always gets a step.
 func (f *Fleet) stayBesideScript(ctx context.Context) {
-	s, isSlurm := f.allocation.steps()
-	_, byShells := f.transport.(shells)
 	line, _ := cmdline.Parse(f.command)
 	step := os.Getenv(stepVariable) // in a batch script it is unset, or negative
 	isScript := slices.Equal(f.hosts, []string{os.Getenv("SLURMD_NODENAME")}) && (step == "" || step[0] == '-')
-	if !isSlurm || !byShells || !isScript || line.Srun {
+	if !f.takesSteps() || !isScript || line.Srun {
 		return
 	}
-	if s.alone = hasLeftJobsIDs(); !s.alone && !f.stepCanServe(ctx, s) {
-		s.withPlugins = true // one of which may have made the script's mounts
-		s.alone = !f.stepCanServe(ctx, s)
+	s := f.allocation.Slurm
+	if s.Alone = hasLeftJobsIDs(); !s.Alone && !f.stepCanServe(ctx) {
+		s.WithPlugins = true // one of which may have made the script's mounts
+		s.Alone = !f.stepCanServe(ctx)
 	}
-	f.allocation.executor, f.transport = s, shells{s}
 }
 
 // hasLeftJobsIDs reports whether this process has another group or user than its job, as after sg or in a user namespace.
@@ -65,10 +61,10 @@ func hasLeftJobsIDs() bool {
 }
 
 // stepCanServe starts a step, and reports whether that has those of this process's mounts that it needs. A job that is ending gets no step.
-func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
+func (f *Fleet) stepCanServe(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	table, err := shells{s}.output(ctx, f, f.hosts[0], "cat", "/proc/self/mountinfo")
+	table, err := shells{}.output(ctx, f, f.hosts[0], "cat", "/proc/self/mountinfo")
 	if err != nil {
 		return false
 	}

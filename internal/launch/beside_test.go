@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/launch/hosts"
 )
 
 func TestTheCacheOfOneNodeKeepsItsStepIfTheJobsPluginsLetThatServe(t *testing.T) {
@@ -21,11 +23,10 @@ exec "$@"`
 	}
 	for needed, want := range map[string][2]bool{"": {false, false}, "given": {false, true}, "other": {true, true}} {
 		t.Setenv("NEEDED", needed)
-		s := slurm{srunPath: srun}
-		f := &Fleet{allocation: Allocation{executor: s}, transport: shells{s}, hosts: []string{"n1"}, steps: new(ownSteps)}
+		s := &hosts.Slurm{Srun: srun}
+		f := &Fleet{allocation: Allocation{Slurm: s}, transport: shells{}, hosts: []string{"n1"}, steps: new(ownSteps)}
 		f.command = []string{"python"}
 		f.stayBesideScript(t.Context())
-		s, _ = f.allocation.executor.(slurm)
-		assert.Equal(t, want, [2]bool{s.alone, s.withPlugins}, needed)
+		assert.Equal(t, want, [2]bool{s.Alone, s.WithPlugins}, needed)
 	}
 }

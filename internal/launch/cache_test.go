@@ -39,13 +39,6 @@ func TestRanksThatCannotBeWrappedNeverMissInPlaceSilently(t *testing.T) {
 	assert.ErrorContains(t, err, ExecMark)
 }
 
-func TestAShellReadsQuotedWordsAsTheyWere(t *testing.T) {
-	ssh := remoteShell{"sh", "-c", `exec sh -c "$1"`} // it takes a host, and then one command line
-	out, err := ssh.command(t.Context(), "elsewhere", []string{"printf", "[%s]", "it's", "$HOME `x`", "", "a\nb"}).Output()
-	require.NoError(t, err)
-	assert.Equal(t, "[it's][$HOME `x`][][a\nb]", string(out))
-}
-
 func TestTheLaunchersOwnSearchIsNeverLeftToTheWrapper(t *testing.T) {
 	c, command := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true}, strings.Fields("mpirun --path /new solver")
 	argv, err := c.Command(command, t.Errorf)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
@@ -41,7 +42,7 @@ func StartDaemon(ctx context.Context, arguments []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	c := background(context.WithoutCancel(ctx), append([]string{program}, arguments...))
+	c := hosts.Background(context.WithoutCancel(ctx), append([]string{program}, arguments...))
 	stdout, outErr := c.StdoutPipe()
 	stderr, errErr := c.StderrPipe()
 	if err := errors.Join(outErr, errErr); err != nil {

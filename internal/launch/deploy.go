@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
 )
 
@@ -122,10 +123,22 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 	return nil, nil
 }
 
+func (shells) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
+	if f.allocation.Slurm != nil {
+		f.startSteps(ctx, seeds, hosts)
+		return
+	}
+	tree := f.tree(seeds, hosts)
+	for i, host := range hosts {
+		branch, place := tree.For(i)
+		f.transport.startAgent(ctx, f, host, place, branch)
+	}
+}
+
 // startAgent starts one host's agent by a command of its own.
-func (s shells) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
-	c := s.command(ctx, host, f.bootstrap(host, strconv.Itoa(place), tree))
-	f.spawned.Go(func() { f.runAgents(c, newRoll([]string{host}, new(roster), rollWait), tree.Seeds == 0) })
+func (shells) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
+	c := f.allocation.Command(ctx, host, f.bootstrap(host, strconv.Itoa(place), tree))
+	f.spawned.Go(func() { f.runAgents(c, hosts.NewRoll([]string{host}), tree.Seeds == 0) })
 }
 
 // tree returns the tree that leads from the relays of seeds to hosts.
@@ -137,7 +150,7 @@ func (f *Fleet) tree(seeds, hosts []string) relay.Tree {
 func (f *Fleet) relaysOf(hosts []string) (addresses []string) {
 	for _, host := range hosts {
 		o := f.tracker.reservationOf(host)
-		address := f.allocation.address(cmp.Or(o.Host, host))
+		address := f.allocation.Address(cmp.Or(o.Host, host))
 		addresses = append(addresses, net.JoinHostPort(address, strconv.Itoa(cmp.Or(o.RelayPort, f.settings.RelayPort))))
 	}
 	return addresses

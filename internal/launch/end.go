@@ -138,9 +138,9 @@ var rejoinScript = `cd /; unset LD_LIBRARY_PATH LD_PRELOAD; echo "$3"; ` +
 	isOwn("$0") + ` && "$0/` + programName + `" ` + RejoinCommand + ` "$0" "$2"; ` +
 	isOwn("$1") + ` && /bin/cat "$1/` + newsFile + `" && /bin/rm -r "$1"`
 
-func (s shells) rejoin(ctx context.Context, f *Fleet, host string, last word) []byte {
+func (shells) rejoin(ctx context.Context, f *Fleet, host string, last word) []byte {
 	argv := []string{"/bin/sh", "-c", rejoinScript, f.Dir, newsDir(f.Dir), string(last), tagOf(f.Dir).line(message{reachable, host, ""})}
-	lines, _ := s.command(ctx, host, argv).Output() // what it says is all that counts
+	lines, _ := f.allocation.Command(ctx, host, argv).Output() // what it says is all that counts
 	return lines
 }
 

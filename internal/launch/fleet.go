@@ -44,7 +44,7 @@ type Options struct {
 	Timeout time.Duration
 	// Command is what the cache is started for, or nil.
 	Command []string
-	// Script says that it starts steps itself. See Allocation.IsScript.
+	// Script says that it starts steps itself. See IsScript.
 	Script bool
 	// CheckNamespace returns why the ranks may not enter a namespace, which they must for a tree in place without a centre's prefix.
 	CheckNamespace func() error
@@ -141,7 +141,7 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
-		allocation: a, transport: shells{a.executor}, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
+		allocation: a, transport: shells{}, hosts: a.Names(), tracker: newTracker(a.Names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
 		command: o.Command, allWrapped: wrapsAll(o.Command),
 		described: make(chan struct{}), polling: make(chan struct{}),
@@ -218,7 +218,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	if err := f.describe(description{spec, f.nodeHosts, place, f.Cache, f.allocation.launcher(), f.hosts, f.relaysOf(f.hosts), o.Installed}); err != nil {
+	if err := f.describe(description{spec, f.nodeHosts, place, f.Cache, f.allocation.Launcher(), f.hosts, f.relaysOf(f.hosts), o.Installed}); err != nil {
 		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)
@@ -268,7 +268,7 @@ func whyTemporary(a Allocation, parent string) string {
 	if job.AtSite() {
 		return ""
 	}
-	if a.shared {
+	if a.Shared {
 		return "the job does not have whole nodes (--exclusive)"
 	}
 	numbers := strings.FieldsFunc(parent, func(r rune) bool { return !unicode.IsDigit(r) })

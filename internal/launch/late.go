@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"debug/elf"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hosts"
 )
 
 // A late host may not have this program yet, and on a lost one anybody could have put another in its place.
@@ -40,37 +40,11 @@ func (c Cache) lateExec() []string {
 	for range mostShells {
 		script = "$1 " + shellescape.Quote(script)
 	}
-	return append(systemShell(), "-c", script, filepath.Join(c.Dir, readyFile), "eval", c.program())
+	return append(hosts.SystemShell(), "-c", script, filepath.Join(c.Dir, readyFile), "eval", c.program())
 }
 
 // placeholders matches what the script carries as octal escapes, since a launcher such as `xargs -I%` would write over it.
 var placeholders = regexp.MustCompile(`[^a-z0-9 ]`)
-
-// systemShell returns the command that runs /bin/sh with the system's libraries. Run
-// plainly in a rank's environment, it would search LD_LIBRARY_PATH on shared storage.
-func systemShell() []string {
-	const sh = "/bin/sh"
-	if program, err := elf.Open(sh); err == nil {
-		defer program.Close()
-		if section := program.Section(".interp"); section != nil {
-			name, _ := section.Data()
-			loader := strings.TrimRight(string(name), "\x00")
-			return []string{loader, "--library-path", shellLibraries(loader), sh}
-		}
-	}
-	return []string{sh}
-}
-
-// plainPath matches the paths that any shell on the way takes for one word.
-var plainPath = regexp.MustCompile(`^/[\w/.+@=-]*$`)
-
-// shellLibraries returns a search path on which the system's shell finds its own libraries at once. The user's
-// directories follow, for what a library in LD_PRELOAD needs.
-func shellLibraries(loader string) string {
-	system, _ := filepath.EvalSymlinks(loader) // this machine's shell runs by it
-	own := slices.DeleteFunc(filepath.SplitList(os.Getenv("LD_LIBRARY_PATH")), func(dir string) bool { return !plainPath.MatchString(dir) })
-	return strings.Join(append([]string{filepath.Dir(system)}, own...), ":")
-}
 
 // heldPWD stands for PWD on the way to ranks that work elsewhere, where each one's shell would look for it on storage.
 const heldPWD = "TREECACHE_PWD"

@@ -80,7 +80,7 @@ func Listen(helper *rpc.Listener, version string) (err error) {
 	}
 	s.record, s.vigil = s.newRecorder(version), s.newVigil()
 	s.agents.Dial, s.agents.Run = s.sendOrder, s.serveAgent
-	if slices.Contains(listener.Voters(s.hosts.names()), s.job.Host) {
+	if slices.Contains(listener.Voters(s.hosts.Names()), s.job.Host) {
 		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
 			return err
 		}

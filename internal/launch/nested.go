@@ -56,7 +56,7 @@ func (s *ownSteps) othersBefore(next int) int {
 
 // mayHaveNested reports whether Slurm may have run more steps than the command's own. It asks one of the hosts that are up.
 func (f *Fleet) mayHaveNested(up []string) bool {
-	if _, ok := f.allocation.steps(); !ok || len(up) == 0 {
+	if !f.allocation.InSteps() || len(up) == 0 {
 		return false
 	} else if _, hasSteps := f.transport.(shells); !hasSteps {
 		return true // there is no step of its own to count from
@@ -64,7 +64,7 @@ func (f *Fleet) mayHaveNested(up []string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
 	defer cancel()
 	argv := []string{"/bin/sh", "-c", "echo $" + stepVariable}
-	out, _ := f.allocation.executor.command(ctx, up[rand.N(len(up))], argv).Output() // what it says is all that counts
+	out, _ := f.allocation.Command(ctx, up[rand.N(len(up))], argv).Output() // what it says is all that counts
 	next, err := strconv.Atoi(strings.TrimSpace(string(out)))
 	own := 1
 	if f.command[0] == ExecMark { // it is a rank itself, with no launcher

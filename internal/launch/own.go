@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
@@ -49,7 +50,7 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 		return err
 	}
 	a := s.hosts
-	a.addresses = nodeAddresses(ctx, state.Hosts)
+	a.Addresses = hosts.NodeAddresses(ctx, state.Hosts)
 	claim, err := s.claimOwn(ctx, a)
 	if claim == nil {
 		return err
@@ -87,7 +88,7 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	f.decide = func() error {
 		_, late := f.tracker.partition(listening)
 		for i, host := range late {
-			late[i] = a.address(host)
+			late[i] = a.Address(host)
 		}
 		defer claim.Release() // a voter that has missed the decision needs a claim to learn of it
 		return claim.Decide(job.Encode(ownCache{s.agentRequest(f), f.parcel, late}))
@@ -109,18 +110,4 @@ func (s site) claimOwn(ctx context.Context, a Allocation) (*listener.Claim, erro
 		return nil, claim.Decide(claim.Earlier)
 	}
 	return claim, nil
-}
-
-// nodeAddresses returns Slurm's own addresses of the hosts in a list. There are none if the scheduler is another, or is slow to say.
-func nodeAddresses(ctx context.Context, list string) map[string]string {
-	ctx, cancel := context.WithTimeout(ctx, 2*listener.AnswerTime)
-	defer cancel()
-	addresses := map[string]string{}
-	rows, _ := query(ctx, "sinfo", "--all", "--Node", "--nodes="+list, "--format=%N %o")
-	for _, row := range rows {
-		if len(row) == 2 {
-			addresses[row[0]] = row[1]
-		}
-	}
-	return addresses
 }

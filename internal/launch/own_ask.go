@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/listener"
 )
 
@@ -142,16 +143,16 @@ func (s *server) askUp(ctx context.Context, use FirstUse) error {
 }
 
 // locate returns the job's hosts, with the addresses of those named. It runs on every host, so it spares the scheduler if the names resolve.
-func (s site) locate(ctx context.Context, hosts ...string) Allocation {
+func (s site) locate(ctx context.Context, names ...string) Allocation {
 	a := s.hosts
-	if _, err := net.DefaultResolver.LookupHost(ctx, hosts[len(hosts)-1]); err != nil {
-		a.addresses = nodeAddresses(ctx, strings.Join(hosts, ","))
+	if _, err := net.DefaultResolver.LookupHost(ctx, names[len(names)-1]); err != nil {
+		a.Addresses = hosts.NodeAddresses(ctx, strings.Join(names, ","))
 	}
 	return a
 }
 
 func (s *server) findUppers(ctx context.Context) (uppers []upper) {
-	all := s.hosts.names()
+	all := s.hosts.Names()
 	var ancestors []string
 	for i := slices.Index(all, s.job.Host) / askFanIn; i > 0; i /= askFanIn {
 		ancestors = append(ancestors, all[i])
@@ -159,7 +160,7 @@ func (s *server) findUppers(ctx context.Context) (uppers []upper) {
 	hosts := slices.Concat(ancestors, listener.Voters(all))
 	a := s.locate(ctx, hosts...)
 	for i, host := range hosts {
-		uppers = append(uppers, upper{a.address(host), i >= len(ancestors)})
+		uppers = append(uppers, upper{a.Address(host), i >= len(ancestors)})
 	}
 	return uppers
 }

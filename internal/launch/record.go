@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
@@ -133,7 +134,7 @@ func NoteInRecord(ctx context.Context, reason string) {
 	defer cancel()
 	address := "localhost"
 	if first := s.firstHost(); first != j.Host {
-		address = cmp.Or(nodeAddresses(ctx, first)[first], first)
+		address = cmp.Or(hosts.NodeAddresses(ctx, first)[first], first)
 	}
 	if c, err := s.Dial(ctx, address); err == nil {
 		context.AfterFunc(ctx, func() { _ = c.Close() })

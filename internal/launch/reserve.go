@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/sys/owned"
@@ -73,7 +74,7 @@ func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p 
 }
 
 // PrepareHome makes what a launch on a needs in the user's home. Call it before the plan, since the job may cache the home.
-func (a Allocation) PrepareHome(parent string) {
+func PrepareHome(a Allocation, parent string) {
 	switch base := scratch.BaseIn(parent); { // the launch reports any failure
 	case whyTemporary(a, parent) != "":
 	case a.Remote():
@@ -136,7 +137,7 @@ func (f *Fleet) isApart() bool {
 }
 
 // isHere reports whether one of a job's hosts is this machine.
-func isHere(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
+func isHere(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || hosts.IsLocal(host) }
 
 // reserveDir makes the launch's own directory on such a machine. It has a link to the ranks' wrapper, which srun may look for here.
 func (f *Fleet) reserveDir() error {

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/owned"
@@ -77,6 +79,18 @@ func (c Cache) Check() error {
 		return errors.New("this job's cache was killed" + consequence)
 	}
 	return nil
+}
+
+// An Allocation is the machines that a job has.
+type Allocation = hosts.Allocation
+
+// Find is hosts.Find, for a command that is to start a cache.
+func Find(ctx context.Context, hostFile string, shellCommand []string) (Allocation, error) {
+	a, err := hosts.Find(ctx, hostFile, shellCommand)
+	if err == nil && a.IsDefault {
+		err = checkNotInScript()
+	}
+	return a, err
 }
 
 // checkNotInScript refuses a new cache to a command that has come by ssh to a host of a running script's. It may be

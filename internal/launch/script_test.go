@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/launch/hosts"
 )
 
 func TestAScriptIsWhatStartsStepsItself(t *testing.T) {
 	here := []hostlist.Host{{Name: "localhost"}}
-	alone, inJob := Allocation{Hosts: here}, Allocation{Hosts: here, executor: slurm{}}
+	alone, inJob := Allocation{Hosts: here}, Allocation{Hosts: here, Slurm: &hosts.Slurm{}}
 	for _, c := range []struct {
 		on            Allocation
 		command       string
@@ -25,6 +26,6 @@ func TestAScriptIsWhatStartsStepsItself(t *testing.T) {
 		{inJob, ExecMark + " ./rank.sh", true, false},
 		{inJob, "srun --no-such-option value app", false, true},
 	} {
-		assert.Equal(t, c.script, c.on.IsScript(strings.Fields(c.command), c.shell), "%q", c.command)
+		assert.Equal(t, c.script, IsScript(c.on, strings.Fields(c.command), c.shell), "%q", c.command)
 	}
 }

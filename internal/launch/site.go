@@ -42,9 +42,9 @@ func (s site) forSpec(spec *job.Spec, groups []int) site {
 
 // claim asks for the prefix. The voters' addresses are as a has them.
 func (s site) claim(ctx context.Context, a Allocation) (*listener.Claim, error) {
-	voters := listener.Voters(s.hosts.names())
+	voters := listener.Voters(s.hosts.Names())
 	for i, host := range voters {
-		voters[i] = a.address(host)
+		voters[i] = a.Address(host)
 	}
 	return s.Claim(ctx, voters, request{Claim: true})
 }
@@ -64,7 +64,7 @@ func HaltScript(ctx context.Context, reason string) {
 	j, _ := rpc.ReadJob() // then it has no hosts
 	if s, err := newSite(j); err == nil && j.Nodes > 1 && s.firstHost() != j.Host {
 		first := s.firstHost()
-		_ = s.call(ctx, s.locate(ctx, first).address(first), request{Halt: &note{reason}}, new(bool)) // the scheduler is asked again too
+		_ = s.call(ctx, s.locate(ctx, first).Address(first), request{Halt: &note{reason}}, new(bool)) // the scheduler is asked again too
 	}
 }
 
@@ -78,7 +78,7 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 	if err != nil {
 		return err
 	}
-	all := slices.Sorted(slices.Values(s.hosts.names()))
+	all := slices.Sorted(slices.Values(s.hosts.Names()))
 	if slices.ContainsFunc(f.hosts, func(host string) bool { _, ours := slices.BinarySearch(all, host); return !ours }) {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 	}
 	if wantPrefix && mountns.WouldHide(spec.InPlace) {
 		f.notify("this launch's prefix is not %s, since another launch caches part of its directories in place", rpc.Prefix)
-	} else if wantPrefix && (f.allocation.scheduled() || len(f.hosts) == len(all)) { // a job may have lost hosts, but a host file chooses some
+	} else if wantPrefix && (f.allocation.Slurm != nil || len(f.hosts) == len(all)) { // a job may have lost hosts, but a host file chooses some
 		if f.prefixClaim, err = s.claim(ctx, f.allocation); err == nil && f.prefixClaim.Earlier != nil {
 			f.prefixClaim.Release()
 			f.prefixClaim, err = nil, listener.ErrTaken
@@ -137,7 +137,7 @@ func (s site) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
 	branches = func(from, to int) (level []fanout.Branch) {
 		for place := from; place < min(to, len(hosts)); place++ {
 			level = append(level, fanout.Branch{
-				Host: hosts[place], Address: f.allocation.address(hosts[place]), Args: tree.SourcesOf(place),
+				Host: hosts[place], Address: f.allocation.Address(hosts[place]), Args: tree.SourcesOf(place),
 				Children: branches(tree.Reach(place), tree.Reach(place+1)),
 			})
 		}
@@ -153,7 +153,7 @@ func (s site) agentRequest(f *Fleet) agentRequest {
 }
 
 func (s site) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
-	r, b, seed := s.agentRequest(f), fanout.Branch{Host: host, Address: f.allocation.address(host)}, tree.Seeds == 0
+	r, b, seed := s.agentRequest(f), fanout.Branch{Host: host, Address: f.allocation.Address(host)}, tree.Seeds == 0
 	if seed {
 		r.Settings.Seeds = tree.Sources
 	} else {
@@ -205,7 +205,7 @@ func (s site) sendHandover(ctx context.Context, address string, r handover.Reque
 }
 
 func (s site) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {
-	return s.askAt(ctx, f.allocation.address(host), question{f.Dir, command})
+	return s.askAt(ctx, f.allocation.Address(host), question{f.Dir, command})
 }
 
 func (s site) askAt(ctx context.Context, address string, q question) ([]byte, error) {
@@ -222,7 +222,7 @@ func (s site) askAt(ctx context.Context, address string, q question) ([]byte, er
 
 func (s site) rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte) {
 	const restartTime = rpc.Patience/4 + rpc.Tick // the site helper's longest pause before another listener, and that one's start
-	if c, err := s.open(ctx, f.allocation.address(host), restartTime, request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
+	if c, err := s.open(ctx, f.allocation.Address(host), restartTime, request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
 		lines, _ = io.ReadAll(c) // what it says is all that counts
 	}
 	return lines

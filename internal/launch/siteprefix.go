@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/rpc"
 )
@@ -130,7 +131,7 @@ func idOf(dir string) string { return filepath.Base(dir) }
 func (f *Fleet) tenancy(spec *job.Spec, own string) handover.Tenancy {
 	t := handover.Tenancy{View: handover.View{ID: idOf(f.Dir), Covered: spec.Relocation().InPlace}}
 	for _, host := range append([]string{own}, slices.DeleteFunc(slices.Clone(f.hosts), func(host string) bool { return host == own })...) {
-		t.Hosts = append(t.Hosts, handover.Host{Name: host, Address: f.allocation.address(host)})
+		t.Hosts = append(t.Hosts, handover.Host{Name: host, Address: f.allocation.Address(host)})
 	}
 	return t
 }
@@ -154,5 +155,5 @@ func (c *contact) finish() {
 // One of a step's several ranks is still inside, since each cannot start a cache of its own.
 func (c Cache) IsOver() bool {
 	_, goesOn := os.Lstat(filepath.Join(c.Dir, finishedFile))
-	return goesOn == nil && !isOneOfManyRanks()
+	return goesOn == nil && !hosts.IsOneOfManyRanks()
 }

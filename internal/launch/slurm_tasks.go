@@ -19,9 +19,6 @@ import (
 // on the nodes where no step runs, so it would wait for ever for the cache's steps to end. Such a line is given
 // the count that Slurm would have found. See journal/slurm-releases.md.
 
-// countsOnIdleNodes is the first release that does so.
-const countsOnIdleNodes = "24.05"
-
 const (
 	// overlap has Slurm count on busy nodes too. But the step then shares its CPUs with other steps,
 	// so it is only for a count that differs by node, or that the job's variables do not show.

@@ -3,14 +3,14 @@ package launch
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
+
+	"kestrel.example/treecache/internal/launch/hosts"
 )
 
 const (
@@ -20,29 +20,19 @@ const (
 	exitGrace = 500 * time.Millisecond
 )
 
-// background returns a command that the terminal's signals do not reach, since
-// the cache must outlast the ranks that Ctrl-C ends.
-func background(ctx context.Context, argv []string) *exec.Cmd {
-	c := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	c.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	c.Cancel = func() error { return c.Process.Signal(syscall.SIGTERM) } // srun then ends its step
-	c.WaitDelay = time.Second
-	return c
-}
-
 // runAgents runs c, which starts the agents of r's hosts if r is complete, until it ends.
-func (f *Fleet) runAgents(c *exec.Cmd, r *roll, seed bool) {
+func (f *Fleet) runAgents(c *exec.Cmd, r *hosts.Roll, seed bool) {
 	input, err := c.StdinPipe()
 	if err != nil {
-		f.markFailed(r.hosts, err.Error())
+		f.markFailed(r.Hosts, err.Error())
 		return
 	}
 	var why string
 	go func() {
-		defer close(r.answers)
+		defer close(r.Answers)
 		why = f.follow(c, r, func() {
 			select {
-			case complete := <-r.complete:
+			case complete := <-r.Complete:
 				if complete {
 					f.feed(input, seed)
 					_ = input.Close()
@@ -55,7 +45,7 @@ func (f *Fleet) runAgents(c *exec.Cmd, r *roll, seed bool) {
 			terminate(c)
 		})
 	}()
-	left := r.call()
+	left := r.Call()
 	f.markFailed(left, why)
 }
 
@@ -67,12 +57,12 @@ func terminate(c *exec.Cmd) {
 
 // follow starts c, calls control in the background, and handles c's output until it ends. It returns
 // the last line that was no message, as the likeliest reason for the end, or else c's exit status.
-func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
+func (f *Fleet) follow(c *exec.Cmd, r *hosts.Roll, control func()) (why string) {
 	output, w := io.Pipe()
 	var err error
 	wait := c.Wait
-	if _, isSrun := f.allocation.steps(); isSrun {
-		wait, err = startThroughTee(c, w)
+	if f.allocation.InSteps() {
+		wait, err = hosts.StartThroughTee(c, w)
 	} else {
 		c.Stdout, c.Stderr = w, w
 		err = c.Start()
@@ -87,7 +77,7 @@ func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 }
 
 // hear handles the lines of output. It returns the last that was no message, and why there are no more.
-func (f *Fleet) hear(output io.Reader, r *roll) (why string, err error) {
+func (f *Fleet) hear(output io.Reader, r *hosts.Roll) (why string, err error) {
 	for lines := bufio.NewReader(output); err == nil; {
 		var line string
 		line, err = lines.ReadString('\n')
@@ -100,13 +90,13 @@ func (f *Fleet) hear(output io.Reader, r *roll) (why string, err error) {
 			f.handle(m)
 			if m.stage == reachable {
 				f.steps.note(m.detail)
-				r.answers <- m.host
+				r.Answers <- m.host
 			}
-		} else if r.inDoubt.Load() {
+		} else if r.InDoubt.Load() {
 			why = "Slurm could not start a task there" // srun's own words are about the tasks that it then kills
 		} else if line != "" {
 			why = line
-			if !routineLines.MatchString(line) {
+			if !hosts.RoutineLines.MatchString(line) {
 				f.forward(line)
 			}
 		}

@@ -191,7 +191,7 @@ func (t *tracker) nodes(a Allocation, usualPort int, network string) (nodes []jo
 	for _, present := range []bool{true, false} {
 		for _, h := range a.Hosts {
 			if s := t.states[h.Name]; s.reached(listening) == present {
-				address := a.address(cmp.Or(s.reservation.Host, h.Name))
+				address := a.Address(cmp.Or(s.reservation.Host, h.Name))
 				if n, has := s.reservation.network(network); has {
 					address = n.Address.String()
 				}

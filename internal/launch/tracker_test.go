@@ -65,7 +65,7 @@ func TestAFailedHostIsNotAwaitedAndHalfEndTheLaunch(t *testing.T) {
 func TestAnExplanationStaysShortAtAnySize(t *testing.T) {
 	hosts, err := hostlist.Parse("n[1-9600]")
 	require.NoError(t, err)
-	assert.Equal(t, "n1, n2, n3 and 9597 more: no answer yet", newTracker(Allocation{Hosts: hosts}.names()).explain(listening))
+	assert.Equal(t, "n1, n2, n3 and 9597 more: no answer yet", newTracker(Allocation{Hosts: hosts}.Names()).explain(listening))
 }
 
 func TestHostsThatWaitForASpareStepAreAwaitedForAsLongAsItsRoll(t *testing.T) {

@@ -19,4 +19,4 @@ type transport interface {
 }
 
 // shells is the transport that needs nothing of ours on the hosts.
-type shells struct{ executor }
+type shells struct{}

@@ -11,10 +11,10 @@ import (
 )
 
 func (s *server) newVigil() *listener.Vigil {
-	names := s.hosts.names()
+	names := s.hosts.Names()
 	var addresses sync.Map
 	return listener.NewVigil(len(names), slices.Index(names, s.job.Host), func(ctx context.Context, host int, about listener.Span) (*listener.Conn, error) {
-		address, _ := addresses.LoadOrStore(host, sync.OnceValue(func() string { return s.locate(ctx, names[host]).address(names[host]) }))
+		address, _ := addresses.LoadOrStore(host, sync.OnceValue(func() string { return s.locate(ctx, names[host]).Address(names[host]) }))
 		c, err := s.Dial(ctx, address.(func() string)())
 		if err != nil {
 			return nil, err

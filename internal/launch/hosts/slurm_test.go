@@ -1,16 +1,12 @@
-package launch
+package hosts
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"kestrel.example/treecache/internal/launch/relay"
 )
 
 func TestEachReleaseOfSlurmShowsWhetherNodesAreShared(t *testing.T) {
@@ -41,22 +37,6 @@ func TestEachReleaseOfSlurmShowsWhetherNodesAreShared(t *testing.T) {
 		}
 		a, err := slurmAllocation(t.Context(), "7")
 		require.NoError(t, err)
-		assert.Equal(t, c.shared, a.shared, c)
+		assert.Equal(t, c.shared, a.Shared, c)
 	}
-}
-
-func TestAHostThatOthersFetchFromKeepsItsPlaceHoweverSlurmNumbersIt(t *testing.T) {
-	var hosts, places []string
-	for i := range 24 {
-		hosts = append(hosts, fmt.Sprint("n", i))
-	}
-	argv := stepCommand(relay.NewTree([]string{"seed"}, hosts), hosts, []string{"/bin/sh", "-c", "printf $SLURM_NODEID"})
-	for i, host := range hosts[:5] {
-		task := exec.Command(argv[0], argv[1:]...)
-		task.Env = []string{"SLURMD_NODENAME=" + host, fmt.Sprint("SLURM_NODEID=", len(hosts)-1-i)}
-		place, err := task.Output()
-		require.NoError(t, err)
-		places = append(places, string(place))
-	}
-	assert.Equal(t, []string{"0", "1", "2", "20", "19"}, places)
 }

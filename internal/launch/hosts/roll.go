@@ -1,4 +1,4 @@
-package launch
+package hosts
 
 import (
 	"slices"
@@ -43,63 +43,66 @@ func (r *roster) free(hosts []string, set map[string]bool) []string {
 	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !set[host] || r.taken[host] })
 }
 
-// A roll finds out whether all the hosts of a step, or the one of an ssh, answer.
-type roll struct {
-	hosts    []string
+// A Roll finds out whether all the hosts of a step, or the one of an ssh, answer.
+type Roll struct {
+	Hosts    []string
+	Patience time.Duration
 	roster   *roster
-	patience time.Duration
-	// spare is given each batch of hosts that have answered while others are silent.
-	spare func(answered, silent []string)
-	// answers gives each host that does, and is closed when the step has ended.
-	answers chan string
-	// complete gives true if the step has taken its hosts, or is closed if it never will.
-	complete chan bool
-	// inDoubt says that it has a spare, and has not taken its hosts.
-	inDoubt atomic.Bool
+	// Spare is given the roll of each batch of hosts that have answered while others are silent. It must start their step.
+	Spare func(spare *Roll, silent []string)
+	// Answers gives each host that does, and is closed when the step has ended.
+	Answers chan string
+	// Complete gives true if the step has taken its hosts, or is closed if it never will.
+	Complete chan bool
+	// InDoubt says that it has a spare, and has not taken its hosts.
+	InDoubt atomic.Bool
 }
 
-func newRoll(hosts []string, all *roster, patience time.Duration) *roll {
-	return &roll{hosts: hosts, roster: all, patience: patience, answers: make(chan string, len(hosts)), complete: make(chan bool, 1)}
+// NewRoll returns that of a first step on hosts.
+func NewRoll(hosts []string) *Roll { return newRoll(hosts, new(roster), rollWait) }
+
+func newRoll(hosts []string, all *roster, patience time.Duration) *Roll {
+	return &Roll{Hosts: hosts, roster: all, Patience: patience, Answers: make(chan string, len(hosts)), Complete: make(chan bool, 1)}
 }
 
-// call returns, once the step has ended, the hosts that no other step will start.
-func (r *roll) call() (left []string) {
+// Call returns, once the step has ended, the hosts that no other step will start.
+func (r *Roll) Call() (left []string) {
 	silent, batch := map[string]bool{}, map[string]bool{}
-	for _, host := range r.hosts {
+	for _, host := range r.Hosts {
 		silent[host] = true
 	}
 	var quiet <-chan time.Time
 	for running := true; running && len(silent) > 0; {
 		var host string
 		select {
-		case host, running = <-r.answers:
+		case host, running = <-r.Answers:
 		case <-quiet:
 			r.handOver(batch, silent)
 		}
 		if silent[host] {
 			delete(silent, host)
-			batch[host], quiet = true, time.After(r.patience)
+			batch[host], quiet = true, time.After(r.Patience)
 		}
 	}
-	if len(silent) == 0 && r.roster.take(r.hosts) {
-		r.inDoubt.Store(false)
-		r.complete <- true
-		left = r.hosts
+	if len(silent) == 0 && r.roster.take(r.Hosts) {
+		r.InDoubt.Store(false)
+		r.Complete <- true
+		left = r.Hosts
 	} else {
 		r.handOver(batch, silent)
-		close(r.complete)
-		left = r.roster.free(r.hosts, silent)
+		close(r.Complete)
+		left = r.roster.free(r.Hosts, silent)
 	}
-	for range r.answers { //nolint:revive // until the step has ended
+	for range r.Answers { //nolint:revive // until the step has ended
 	}
 	return left
 }
 
 // handOver empties batch into a spare.
-func (r *roll) handOver(batch, silent map[string]bool) {
-	if answered := r.roster.free(r.hosts, batch); len(answered) > 0 {
-		r.inDoubt.Store(true)
-		r.spare(answered, r.roster.free(r.hosts, silent))
+func (r *Roll) handOver(batch, silent map[string]bool) {
+	if answered := r.roster.free(r.Hosts, batch); len(answered) > 0 {
+		r.InDoubt.Store(true)
+		r.Spare(newRoll(answered, r.roster, 2*r.Patience), r.roster.free(r.Hosts, silent))
 	}
 	clear(batch)
 }

@@ -1,4 +1,4 @@
-package launch
+package hosts
 
 import (
 	"fmt"
@@ -25,45 +25,45 @@ type mockSlurm struct {
 	lastStart time.Time
 }
 
-func (m *mockSlurm) step(r *roll) {
+func (m *mockSlurm) step(r *Roll) {
 	const abortTime = 20 * time.Second
-	r.spare = func(answered, _ []string) {
-		m.running.Go(func() { m.step(newRoll(answered, r.roster, 2*r.patience)) })
+	r.Spare = func(spare *Roll, _ []string) {
+		m.running.Go(func() { m.step(spare) })
 	}
 	var prompt, late []string
-	for i, host := range r.hosts {
+	for i, host := range r.Hosts {
 		switch {
 		case slices.Contains(m.dead, host):
-		case len(r.hosts) > 1 && (len(r.hosts)-1-i)%100 == 0:
+		case len(r.Hosts) > 1 && (len(r.Hosts)-1-i)%100 == 0:
 			late = append(late, host)
 		default:
 			prompt = append(prompt, host)
 		}
 	}
 	m.running.Go(func() {
-		defer close(r.answers)
+		defer close(r.Answers)
 		for _, host := range prompt {
-			r.answers <- host
+			r.Answers <- host
 		}
 		time.Sleep(m.late)
 		for _, host := range late {
-			r.answers <- host
+			r.Answers <- host
 		}
-		if len(prompt)+len(late) < len(r.hosts) {
+		if len(prompt)+len(late) < len(r.Hosts) {
 			time.Sleep(abortTime)
-		} else if <-r.complete {
+		} else if <-r.Complete {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			for _, host := range r.hosts {
+			for _, host := range r.Hosts {
 				m.starts[host]++
 			}
 			m.lastStart = time.Now()
 		}
 	})
-	left := r.call()
+	left := r.Call()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.steps = append(m.steps, len(r.hosts)); len(left) < len(r.hosts) {
+	if m.steps = append(m.steps, len(r.Hosts)); len(left) < len(r.Hosts) {
 		m.lost = append(m.lost, left...)
 	}
 }
@@ -89,7 +89,7 @@ func TestEveryLiveHostGetsOneAgentThoughEachStepHasLateTasks(t *testing.T) {
 					hosts[i] = fmt.Sprint("n", i)
 				}
 				m, began := &mockSlurm{late: c.late, dead: hosts[:c.dead], starts: map[string]int{}}, time.Now()
-				m.step(newRoll(hosts, new(roster), rollWait))
+				m.step(NewRoll(hosts))
 				m.running.Wait()
 				assert.Len(t, m.starts, c.hosts-c.dead)
 				assert.False(t, slices.ContainsFunc(hosts[c.dead:], func(host string) bool { return m.starts[host] != 1 }))

@@ -1,4 +1,4 @@
-package launch
+package hosts
 
 import (
 	"context"
@@ -11,14 +11,6 @@ import (
 
 	"kestrel.example/treecache/internal/launch/hostlist"
 )
-
-// flux reaches hosts through the brokers of the Flux instance that this process is in, which takes nothing from the user's jobs.
-type flux struct {
-	// path is found at the start, before a shim of that name comes on PATH.
-	path string
-	// brokers gives the host of each broker, by its rank. A host may have several.
-	brokers []string
-}
 
 // ownsFluxInstance reports whether this process has a whole instance, as the script of `flux batch` does. A task of one of its jobs has only its own host.
 func ownsFluxInstance() bool { return os.Getenv("FLUX_URI") != "" && os.Getenv("FLUX_JOB_ID") == "" }
@@ -35,26 +27,20 @@ func fluxAllocation(ctx context.Context) (a Allocation, err error) {
 	if a.Hosts, err = hostlist.Parse(string(list)); err != nil {
 		return a, err
 	}
-	brokers, err := hostlist.Expand(string(list))
-	a.executor = flux{ask.Path, brokers}
+	a.Shell = Shell{Words: []string{ask.Path}, IsFlux: true} // found before a shim of that name comes on PATH
+	a.brokers, err = hostlist.Expand(string(list))
 	return a, err
 }
 
-// deploy does not use one `flux exec` for all hosts, since that passes on no input while any of its brokers hangs.
-func (flux) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
-	f.startEach(ctx, seeds, hosts)
-}
-
-func (x flux) command(ctx context.Context, host string, argv []string) *exec.Cmd {
-	if isLocal(host) {
-		return background(ctx, argv)
-	}
-	return background(ctx, slices.Concat(
+// fluxExec returns the command that runs argv by the broker of a rank, which takes nothing from the user's jobs.
+// One `flux exec` for all hosts would pass on no input while any of its brokers hangs.
+func fluxExec(flux string, rank int, argv []string) []string {
+	return slices.Concat(
 		// A broker kills the command of a `flux exec` that dies, and the cache must outlast a launcher that does.
 		// Without stdbuf it would hold an agent's messages until the end.
-		systemShell(), []string{"-c", `trap "" PIPE; exec /usr/bin/stdbuf -oL "$0" "$@"`},
-		[]string{x.path, "exec", "--quiet", "--dir=/", fmt.Sprint("--rank=", slices.Index(x.brokers, host))},
+		SystemShell(), []string{"-c", `trap "" PIPE; exec /usr/bin/stdbuf -oL "$0" "$@"`},
+		[]string{flux, "exec", "--quiet", "--dir=/", fmt.Sprint("--rank=", rank)},
 		// Flux passes on the whole environment, which would send each host's shell to look for libraries on storage.
-		systemShell(), []string{"-c", `unset LD_LIBRARY_PATH LD_PRELOAD; exec "$0" "$@"`},
-		argv))
+		SystemShell(), []string{"-c", `unset LD_LIBRARY_PATH LD_PRELOAD; exec "$0" "$@"`},
+		argv)
 }

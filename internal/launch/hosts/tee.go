@@ -1,4 +1,4 @@
-package launch
+package hosts
 
 import (
 	"context"
@@ -10,9 +10,9 @@ import (
 // teeScript copies its input to its output, and goes on reading when that is closed. No signal that is meant for ranks ends it.
 const teeScript = `trap "" $(seq 64); exec tee /dev/null`
 
-// startThroughTee starts c with its output going to w, in such a way that c can still write when this process has ended.
+// StartThroughTee starts c with its output going to w, in such a way that c can still write when this process has ended.
 // The cache's steps last for as long as ranks do, and srun kills its step when it gets SIGPIPE. Call wait in place of c.Wait.
-func startThroughTee(c *exec.Cmd, w io.Writer) (wait func() error, err error) {
+func StartThroughTee(c *exec.Cmd, w io.Writer) (wait func() error, err error) {
 	in, out, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -20,7 +20,7 @@ func startThroughTee(c *exec.Cmd, w io.Writer) (wait func() error, err error) {
 	defer in.Close()
 	defer out.Close()
 	ctx, cancel := context.WithCancel(context.Background())
-	tee := background(ctx, []string{"/bin/sh", "-c", teeScript})
+	tee := Background(ctx, []string{"/bin/sh", "-c", teeScript})
 	tee.Stdin, tee.Stdout, tee.Dir, tee.Env = in, w, "/", []string{"PATH=/usr/bin:/bin"}
 	tee.Cancel = nil // it ends with its input
 	c.Stdout, c.Stderr = out, out

@@ -1,4 +1,5 @@
-package launch
+// Package hosts finds the machines of a job, and makes the commands that run programs on them: srun, flux exec or ssh.
+package hosts
 
 import (
 	"cmp"
@@ -18,32 +19,30 @@ import (
 
 // An Allocation is the machines that a job has, and the way to reach them.
 type Allocation struct {
-	Hosts    []hostlist.Host
-	executor executor
-	// addresses gives the scheduler's own address of a host, whose name may resolve nowhere else.
-	addresses map[string]string
-	// shared says that the user's other jobs may be running on these hosts.
-	shared bool
-}
-
-// An executor runs programs on hosts, by srun, flux or a remote shell.
-type executor interface {
-	// deploy starts an agent on each of hosts, which get the program by way of the relays of seeds.
-	deploy(ctx context.Context, f *Fleet, seeds, hosts []string)
-	// command runs argv on one host.
-	command(ctx context.Context, host string, argv []string) *exec.Cmd
+	Hosts []hostlist.Host
+	// Slurm is set if its steps reach the hosts. Otherwise Shell does.
+	Slurm *Slurm
+	Shell Shell
+	// brokers gives the host of each of Flux's brokers, by its rank. A host may have several.
+	brokers []string
+	// IsDefault says that neither a scheduler nor the user has named any host.
+	IsDefault bool
+	// Addresses gives the scheduler's own address of a host, whose name may resolve nowhere else.
+	Addresses map[string]string
+	// Shared says that the user's other jobs may be running on these hosts.
+	Shared bool
 }
 
 // Find returns the hosts in hostFile or, if that is "", those of the Slurm, Flux or
 // PBS job that this process is in, or else this machine alone. Slurm's hosts
 // are reached with srun, Flux's with flux, and others with shellCommand.
 func Find(ctx context.Context, hostFile string, shellCommand []string) (a Allocation, err error) {
-	a.executor = remoteShell(shellCommand)
+	a.Shell.Words = shellCommand
 	slurmJob, pbsFile := os.Getenv("SLURM_JOB_ID"), os.Getenv("PBS_NODEFILE")
 	switch {
 	case hostFile != "":
 		a.Hosts, err = hostlist.ReadFile(hostFile)
-	case isOneOfManyRanks():
+	case IsOneOfManyRanks():
 		err = errors.New("each rank would start a cache of its own; put treecache before the launcher, as in: treecache run -- srun PROGRAM")
 	case slurmJob != "":
 		a, err = slurmAllocation(ctx, slurmJob)
@@ -52,17 +51,17 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 	case pbsFile != "":
 		a.Hosts, err = hostlist.ReadFile(pbsFile)
 	default:
-		a.Hosts, err = []hostlist.Host{{Name: "localhost"}}, cmp.Or(checkOneHost(), checkNotInScript())
+		a.Hosts, a.IsDefault, err = []hostlist.Host{{Name: "localhost"}}, true, checkOneHost()
 	}
-	if local := slices.DeleteFunc(a.names(), func(h string) bool { return !isLocal(h) }); len(local) > 1 && !a.scheduled() {
+	if local := slices.DeleteFunc(a.Names(), func(h string) bool { return !IsLocal(h) }); len(local) > 1 && a.Slurm == nil {
 		err = fmt.Errorf("the hosts %s and %s are both this machine; for several nodes here, use `treecache local`", local[0], local[1])
 	}
 	return a, err
 }
 
-// isOneOfManyRanks reports whether srun or mpiexec has started this command several
+// IsOneOfManyRanks reports whether srun or mpiexec has started this command several
 // times. The shell of `srun --pty` is no rank, though its step may have more tasks.
-func isOneOfManyRanks() bool {
+func IsOneOfManyRanks() bool {
 	sizes := []string{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "PALS_LOCAL_SIZE", "FLUX_JOB_SIZE"}
 	if script, ok := proc.JobScript(); ok && slices.Equal(rankSettings(job.EnvironOf(int(script))), rankSettings(os.Environ())) {
 		return false // the job has them from a rank that submitted it
@@ -82,27 +81,22 @@ var rankSetting = regexp.MustCompile(`^(SLURM_STEP_|OMPI_COMM_WORLD_|PMI_(SIZE|R
 
 // Remote reports whether ranks may start elsewhere than as descendants of this process.
 func (a Allocation) Remote() bool {
-	return a.scheduled() || len(a.names()) > 1 || !isLocal(a.Hosts[0].Name)
+	return a.Slurm != nil || len(a.Names()) > 1 || !IsLocal(a.Hosts[0].Name)
 }
 
-func (a Allocation) scheduled() bool {
-	_, is := a.executor.(slurm)
-	return is
-}
-
-// launcher returns the scheduler's own, or "".
-func (a Allocation) launcher() string {
-	switch a.executor.(type) {
-	case slurm:
+// Launcher returns the scheduler's own, or "".
+func (a Allocation) Launcher() string {
+	switch {
+	case a.Slurm != nil:
 		return "srun"
-	case flux:
+	case a.Shell.IsFlux:
 		return "flux"
 	}
 	return ""
 }
 
-// names lists each host once.
-func (a Allocation) names() []string {
+// Names lists each host once.
+func (a Allocation) Names() []string {
 	seen := make(map[string]bool, len(a.Hosts))
 	names := make([]string, 0, len(a.Hosts))
 	for _, h := range a.Hosts {
@@ -114,5 +108,20 @@ func (a Allocation) names() []string {
 	return names
 }
 
-// address returns where other machines find a host.
-func (a Allocation) address(host string) string { return cmp.Or(a.addresses[host], host) }
+// Address returns where other machines find a host.
+func (a Allocation) Address(host string) string { return cmp.Or(a.Addresses[host], host) }
+
+// Command returns the one that runs argv on a host.
+func (a Allocation) Command(ctx context.Context, host string, argv []string) *exec.Cmd {
+	switch {
+	case a.Slurm == nil:
+		return a.Shell.Command(ctx, a.Target(host), argv)
+	case a.Slurm.Alone:
+		return Background(ctx, argv)
+	default:
+		return a.Slurm.Step(ctx, host, []string{host}, argv)
+	}
+}
+
+// Target returns what a's Shell needs to know of a host.
+func (a Allocation) Target(host string) Target { return Target{host, slices.Index(a.brokers, host)} }

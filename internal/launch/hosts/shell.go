@@ -1,0 +1,85 @@
+package hosts
+
+import (
+	"context"
+	"debug/elf"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"kestrel.example/treecache/internal/launch/hostlist"
+)
+
+// A Shell reaches one host at a time. It can be sent to another of the job's hosts, and used there.
+type Shell struct {
+	// Words are a command such as ssh, or else the path of flux.
+	Words  []string
+	IsFlux bool
+}
+
+// A Target is a host, and under Flux the rank of its broker.
+type Target struct {
+	Name string
+	Rank int
+}
+
+// Command returns the one that runs argv on a host, which may be this machine.
+func (s Shell) Command(ctx context.Context, on Target, argv []string) *exec.Cmd {
+	switch {
+	case IsLocal(on.Name):
+		return Background(ctx, argv)
+	case s.IsFlux:
+		return Background(ctx, fluxExec(s.Words[0], on.Rank, argv))
+	default:
+		return Background(ctx, slices.Concat(s.Words, []string{on.Name, shellescape.QuoteCommand(argv)}))
+	}
+}
+
+// Background returns a command that the terminal's signals do not reach, since
+// the cache must outlast the ranks that Ctrl-C ends.
+func Background(ctx context.Context, argv []string) *exec.Cmd {
+	c := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	c.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	c.Cancel = func() error { return c.Process.Signal(syscall.SIGTERM) } // srun then ends its step
+	c.WaitDelay = time.Second
+	return c
+}
+
+// IsLocal reports whether host is this machine.
+func IsLocal(host string) bool {
+	name, _ := os.Hostname()
+	return hostlist.IsLoopback(host) || hostlist.Same(host, name)
+}
+
+// SystemShell returns the command that runs /bin/sh with the system's libraries. Run
+// plainly in a rank's environment, it would search LD_LIBRARY_PATH on shared storage.
+func SystemShell() []string {
+	const sh = "/bin/sh"
+	if program, err := elf.Open(sh); err == nil {
+		defer program.Close()
+		if section := program.Section(".interp"); section != nil {
+			name, _ := section.Data()
+			loader := strings.TrimRight(string(name), "\x00")
+			return []string{loader, "--library-path", shellLibraries(loader), sh}
+		}
+	}
+	return []string{sh}
+}
+
+// plainPath matches the paths that any shell on the way takes for one word.
+var plainPath = regexp.MustCompile(`^/[\w/.+@=-]*$`)
+
+// shellLibraries returns a search path on which the system's shell finds its own libraries at once. The user's
+// directories follow, for what a library in LD_PRELOAD needs.
+func shellLibraries(loader string) string {
+	system, _ := filepath.EvalSymlinks(loader) // this machine's shell runs by it
+	own := slices.DeleteFunc(filepath.SplitList(os.Getenv("LD_LIBRARY_PATH")), func(dir string) bool { return !plainPath.MatchString(dir) })
+	return strings.Join(append([]string{filepath.Dir(system)}, own...), ":")
+}
