@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/launch/submit"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -30,6 +31,8 @@ type jobFlags struct {
 	noFind     bool
 	noRemember bool
 	dryRun     bool
+	// frozen is what `treecache submit` has saved for this job.
+	frozen submit.Record
 	// found is set by plan.
 	found software.Found
 }

@@ -30,8 +30,10 @@ func (f *jobFlags) plan(ctx context.Context, nodes []job.Address, command []stri
 	var spec *job.Spec
 	done := make(chan error, 1)
 	go func() {
-		var err error
-		spec, err = f.makeSpec(nodes, command)
+		err := f.findFrozen(ctx)
+		if err == nil {
+			spec, err = f.makeSpec(nodes, command)
+		}
 		done <- err
 	}()
 	select {
@@ -62,7 +64,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	var saved []image.Info
 	spec, err := job.Plan(f.Spec, plain, job.Fill(os.Environ(), ""), func(file string) (string, string, error) {
 		version, info, err := describeSnapshot(file)
-		if saved = append(saved, info); err == nil {
+		if saved = append(saved, info); err == nil && f.frozen.Versions[info.Dir] != file {
 			notify("%v", info)
 		}
 		return version, info.Dir, err
@@ -76,7 +78,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	if err != nil {
 		return nil, err
 	}
-	for _, dir := range spec.SavedDirs {
+	for _, dir := range spec.SavedWhole() {
 		if !job.WithinAny(dir, spec.InPlace) {
 			notify("%q no longer exists, so its snapshot is served only by the prefix; to have it at its own path, make an empty directory there", dir)
 		}
@@ -90,7 +92,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	if f.found.PrefixOnly && len(spec.InPlace) > 0 {
 		return nil, f.refuseNamespace(spec)
 	}
-	if err := cmp.Or(f.checkProvable(spec, command, mounts), f.found.CheckExclusions()); err != nil {
+	if err := cmp.Or(f.checkProvable(spec, command, mounts), f.found.CheckExclusions(), f.checkFrozen(spec)); err != nil {
 		return nil, err
 	}
 	if late := f.found.Unfollowed; len(late) > 0 {
@@ -202,6 +204,9 @@ func describeSnapshot(file string) (version string, info image.Info, err error) 
 // checkInstalls tells the user if packages have been installed, since the save, in the parts of a saved tree that the job uses.
 // That is an error for an environment that only the prefix serves, since a rank's children may run the live one.
 func (f *jobFlags) checkInstalls(spec *job.Spec, saved image.Info, files *storage.Planner) error {
+	if slices.Contains(spec.FrozenCode, saved.Dir) || slices.Contains(spec.FrozenEnvironment, saved.Dir) && !spec.Lasting && job.WithinAny(saved.Dir, spec.InPlace) {
+		return nil
+	}
 	used := slices.Concat([]string{f.found.Interpreter}, spec.Pins)
 	var searched []string
 	for _, name := range strings.Fields("PYTHONPATH R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB") {
@@ -213,6 +218,8 @@ func (f *jobFlags) checkInstalls(spec *job.Spec, saved image.Info, files *storag
 	holds := func(e job.Environment) bool { return job.Holds(saved.Dir, e.Dirs...) }
 	switch {
 	case changed == "":
+	case slices.Contains(spec.FrozenEnvironment, saved.Dir):
+		f.tell(changedSinceSubmit, changed)
 	case f.found.PrefixOnly && slices.ContainsFunc(spec.Environments, holds):
 		return fmt.Errorf("%q changed after the save, and a child whose #! line names this environment would run the new code beside the saved%s\nTo keep the saved code, %w",
 			changed, adviceToSaveAgain(saved), barToNamespace(spec, f.found.Script, saved.Dir))

@@ -75,6 +75,7 @@ func noteEnding(e rpc.Ending) {
 // the prefix. Nothing will be relocated, so its software is only what that process names under the prefix.
 func planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Options, error) {
 	command, environ, paths := use.OnStorage()
+	j, _ := rpc.ReadJob() // the starter has just read it
 	for _, setting := range environ {
 		name, value, _ := strings.Cut(setting, "=")
 		_ = os.Setenv(name, value) // a program may have written anything there
@@ -101,12 +102,15 @@ func planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Option
 		}
 		f.Pins = append(f.Pins, filepath.Clean(path))
 	}
-	if j, _ := rpc.ReadJob(); filepath.IsAbs(j.WorkDir) { // the job may write there, wherever its first use came from
+	if filepath.IsAbs(j.WorkDir) { // the job may write there, wherever its first use came from
 		workDir, _ := job.CutSitePrefix(filepath.Clean(j.WorkDir))
 		f.Pins = append(f.Pins, workDir)
 	}
-	_ = os.Setenv("PATH", strings.Join(append(bins, "/usr/bin", "/bin"), ":")) // it is valid
-	line, _ := cmdline.Parse(command)                                          // any other is the ranks' own
+	if job.Getenv(j.Env, "SLURM_CONF") != "" { // a process that came by ssh has none of Slurm's variables
+		_ = os.Setenv("SLURM_JOB_ID", j.ID)
+	}
+	_ = os.Setenv("PATH", strings.Join(append(bins, "/usr/bin", "/bin", job.Getenv(j.Env, "PATH")), ":")) // it is valid
+	line, _ := cmdline.Parse(command)                                                                     // any other is the ranks' own
 	_, ranks := line.Split()
 	if slices.ContainsFunc(ranks, func(word string) bool { return filepath.Base(word) == "slurm_script" }) {
 		ranks = append(ranks, os.Getenv("SLURM_JOB_NAME")) // every batch script has that one name, but each needs a trace of its own

@@ -100,7 +100,7 @@ comparison failed.`,
 				return err
 			}
 			defer f.Close()
-			differences, unsaved, err := save.Diff(c.Context(), f, storage.Storage)
+			differences, unsaved, err := save.Diff(c.Context(), f, storage.Storage, new(save.Progress))
 			if err != nil {
 				return err
 			}

@@ -46,11 +46,7 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 			mounted, _ := mountinfo.Mounted(dir) // what cannot be looked at is none
 			return mounted
 		},
-		Shared: func(path string) bool {
-			// Where "/" itself is shared, the system's own directories are left alone.
-			point, shared := mounts.Shared(path)
-			return shared && point != "/" && mounts.CheckServed(path, true) == nil
-		},
+		Shared: software.Servable(mounts),
 	}
 }
 
@@ -67,9 +63,9 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	for _, r := range byReason(f.found.InPlace) {
 		say("cached in place, at its own path: %s (%s)", firstFew(r.dirs), r.why)
 	}
-	for _, dir := range spec.SavedDirs {
+	for _, dir := range spec.SavedWhole() {
 		if f.found.PrefixOnly {
-			say("only the prefix serves the snapshot of %q: its ordinary path stays live storage, also for a child whose #! line names it", dir)
+			say("only the prefix serves the snapshot of %q: its ordinary path stays live storage, for any program that spells it out", dir)
 		}
 	}
 	if len(f.found.InPlace) > 0 && launch.SitePrefixIsFree() {

@@ -57,6 +57,11 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
+	// FrozenEnvironment and FrozenCode are those of SavedDirs that were saved as the job was submitted.
+	// Ranks reach the code as they do a directory of --software, so arguments that lead there do not gain the prefix.
+	FrozenEnvironment, FrozenCode []string
+	// Unfrozen are the paths in those that come from live storage: input, and what the user has excluded.
+	Unfrozen []string
 	// SavedNames are other names of those, or of their parts. They are sought only where the prefix alone serves them.
 	SavedNames []Tree
 	// UnknownProgram says that the launch has not found the ranks' program, which only a snapshot may have.
@@ -157,7 +162,14 @@ func (s *Spec) Hosts() []string {
 
 // Saved reports whether a saved snapshot, and not live storage, serves path.
 func (s *Spec) Saved(path string) bool {
-	return slices.ContainsFunc(s.SavedDirs, func(dir string) bool { return Within(path, dir) })
+	return slices.ContainsFunc(s.SavedDirs, func(dir string) bool {
+		return Within(path, dir) && !slices.ContainsFunc(s.Unfrozen, func(live string) bool { return Within(path, live) && Within(live, dir) })
+	})
+}
+
+// SavedWhole returns those of SavedDirs to which every path of a rank's is meant to lead.
+func (s *Spec) SavedWhole() []string {
+	return slices.DeleteFunc(slices.Clone(s.SavedDirs), func(dir string) bool { return slices.Contains(s.FrozenCode, dir) })
 }
 
 // Traces reports whether the job's trace covers a directory. An earlier launch may have left one that has another project's too.

@@ -22,6 +22,11 @@ var (
 	shellValue  = regexp.MustCompile(`^([-+][a-z]*[oO]|--rcfile|--init-file)$`)
 )
 
+// ReadsCodeFromWorkDir reports whether p is a shell script, or an interpreter that has no script to find its modules from, as with `python -m`.
+func (p Program) ReadsCodeFromWorkDir() bool {
+	return p.Shell || interpreter.MatchString(p.File) && p.Script == 0 && !p.Installer
+}
+
 // operand returns the index of the script that command interprets, or 0, and any module that
 // it runs. Later words are the script's arguments, and may be its output. So in doubt there is no script.
 func operand(command []string) (script int, module string) {

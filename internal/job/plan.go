@@ -193,8 +193,8 @@ func (s *Spec) resolve() (err error) {
 	s.Excluded = distinct(slices.Concat(s.Excluded, resolve("--exclude", s.Excluded)))
 	// A bind needs a directory. A saved tree that storage no longer has is served by the prefix.
 	gone := func(dir string) bool { return errors.Is(unix.Access(dir, unix.F_OK), unix.ENOENT) }
-	s.InPlace = Outermost(slices.Concat(s.RequiredInPlace, slices.DeleteFunc(slices.Clone(s.SavedDirs), gone)))
-	for _, dir := range s.SavedDirs {
+	s.InPlace = Outermost(slices.Concat(s.RequiredInPlace, slices.DeleteFunc(s.SavedWhole(), gone)))
+	for _, dir := range s.SavedWhole() {
 		if !WithinAny(dir, s.InPlace) {
 			s.Trees = append(s.Trees, Tree{Path: dir, Real: dir, Kind: Project})
 		}

@@ -83,7 +83,7 @@ func (s *Spec) Relocation() Relocation {
 			m.Trees = append(m.Trees, t)
 		}
 	}
-	for _, dir := range s.SavedDirs {
+	for _, dir := range s.SavedWhole() {
 		if !WithinAny(dir, s.InPlace) {
 			m.Trees, m.Saved = append(m.Trees, Tree{Path: dir, Real: dir}), append(m.Saved, dir)
 		}

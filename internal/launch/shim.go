@@ -155,7 +155,7 @@ func dropFromPath(drop func(dir string) bool) {
 // leaveJob takes all that leads to this job's cache out of the environment, command and the working directory.
 func leaveJob(prefix string, command []string) error {
 	workDir, _ := os.Getwd() // with none, the submitter says so
-	dropFromPath(func(dir string) bool { return dir == prefix+job.RankDir })
+	dropFromPath(func(dir string) bool { return job.Within(dir, prefix+job.RankDir) })
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
 		job.AddedVariable, job.MovedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, job.DirVariable, cacheVariable)
 	moved := filepath.SplitList(os.Getenv(job.MovedVariable))

@@ -137,7 +137,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 		return mounts.Withholds(file, manyMachines) || job.WithinAny(file, fence.Outside) && unix.Access(file, unix.R_OK) == nil
 	}
 	options.Unlocked = func(ctx context.Context, file string) error {
-		if isSaved(snapshots, file) || job.WithinAny(file, []string{job.RankDir, job.ScriptsDir}) {
+		if spec.Saved(file) && isSaved(snapshots, file) || job.WithinAny(file, []string{job.RankDir, job.ScriptsDir}) {
 			return nil
 		}
 		answer, err := remembered.Whole(ctx, item.Key{Kind: item.KindLock, Path: file})

@@ -41,7 +41,13 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 	root = live
 	for _, s := range snapshots {
 		s.LeadsToStorage = mounts.LeadsToStorage
-		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
+		root, err = view.Graft(ctx, root, s.Dir(), s.Root())
+		for _, path := range spec.Unfrozen {
+			if err == nil && job.Within(path, s.Dir()) {
+				root, err = view.Uncover(ctx, root, live, path)
+			}
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 	}

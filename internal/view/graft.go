@@ -30,6 +30,23 @@ func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 	return tree, nil
 }
 
+// Uncover returns a view that is root with what live has at a path, if it has anything there.
+func Uncover(ctx context.Context, root, live Node, at string) (Node, error) {
+	node, err := Resolve(ctx, live, path.Dir(at))
+	if err == nil {
+		node, err = node.Lookup(ctx, path.Base(at))
+	}
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		return root, nil
+	case item.IsRefusal(err): // which fails only a rank that goes there
+		node = bare{path: at, why: err}
+	case err != nil:
+		return nil, err
+	}
+	return Graft(ctx, root, at, node)
+}
+
 // A bare directory is empty, and stands for one that a tree was saved below and that has gone, or is not served.
 type bare struct {
 	Node

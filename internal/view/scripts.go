@@ -23,11 +23,15 @@ import (
 //
 // A rank's interpreter is run from there. It is never on PATH, where only real files may be found.
 func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
-	top := withUnlisted{root, map[string]Node{job.RankDir: madeDir{root, relocation.RankFiles()}, job.NamesDir: naming{root, job.NamesDir}}}
+	rankDir := withUnlisted{madeDir{root, relocation.RankFiles()}, map[string]Node{}}
+	top := withUnlisted{root, map[string]Node{job.RankDir: rankDir, job.NamesDir: naming{root, job.NamesDir}}}
 	m := &mirrored{prefix: prefix, dirs: relocation.Dirs()}
 	for _, e := range relocation.Environments {
 		if e.HasBase {
 			m.venvs = append(m.venvs, e.Path)
+		}
+		if dir := relocation.CommandsDir(e.Path + "/bin"); dir != "" {
+			rankDir.dirs["/"+path.Base(dir)] = commands{madeDir{Node: root}, prefix, e}
 		}
 	}
 	if len(m.venvs) > 0 {
@@ -38,7 +42,7 @@ func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 	return top
 }
 
-// A withUnlisted is the top directory with some more in it, by their paths.
+// A withUnlisted is a directory with some more in it, by their names after a slash.
 type withUnlisted struct {
 	Node
 	dirs map[string]Node

@@ -29,7 +29,7 @@ type Difference struct {
 
 // Diff compares a snapshot with its directory as it is now. It reads content only
 // where attributes cannot tell. It also returns the paths whose content the snapshot lacks.
-func Diff(ctx context.Context, snapshot *image.File, storage Storage) (_ []Difference, unsaved []string, _ error) {
+func Diff(ctx context.Context, snapshot *image.File, storage Storage, progress *Progress) (_ []Difference, unsaved []string, _ error) {
 	if _, err := os.Lstat(snapshot.Dir()); errors.Is(err, fs.ErrNotExist) {
 		return []Difference{{Path: snapshot.Dir(), How: "removed"}}, nil, nil
 	}
@@ -42,7 +42,7 @@ func Diff(ctx context.Context, snapshot *image.File, storage Storage) (_ []Diffe
 	// Storage's clock is read by changing a directory on the way to these, which must not be the tree's.
 	file, _ := filepath.Abs(snapshot.Summary().File) // it has just been opened
 	pins := []string{filepath.Dir(dir), filepath.Dir(file)}
-	d := differ{source: newSource(ctx, dir, pins, storage, new(Progress)), snapshot: snapshot.Snapshot}
+	d := differ{source: newSource(ctx, dir, pins, storage, progress), snapshot: snapshot.Snapshot}
 	defer d.Close()
 	top, err := d.scan(ctx)
 	if err != nil {
@@ -53,6 +53,7 @@ func Diff(ctx context.Context, snapshot *image.File, storage Storage) (_ []Diffe
 		if err != nil {
 			return nil, nil, err
 		}
+		progress.Checked.Add(1)
 		if diff.What != nil {
 			d.found = append(d.found, diff)
 		}

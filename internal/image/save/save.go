@@ -26,11 +26,14 @@ import (
 	"kestrel.example/treecache/internal/storage"
 )
 
-// Storage says how shared storage may be read. Its fields are those of job.Spec.
+// Storage says how shared storage may be read.
 type Storage struct {
+	// These are as in job.Spec.
 	Skew  time.Duration
 	Ops   int
 	Calls int
+	// Omits, if it is set, tells the paths that are to be taken for absent.
+	Omits func(path string) bool
 }
 
 // MaxCalls is the most calls to storage that can be under way.

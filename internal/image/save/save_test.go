@@ -310,7 +310,7 @@ func TestDiffNamesEachChange(t *testing.T) {
 	s := newSite(t, files)
 	require.NoError(t, os.Chtimes(s.at("grown"), time.Time{}, time.Unix(1, 0)))
 	f, _ := s.save()
-	differences, _, err := Diff(t.Context(), f, unlimited)
+	differences, _, err := Diff(t.Context(), f, unlimited, new(Progress))
 	require.NoError(t, err)
 	assert.Empty(t, differences)
 
@@ -322,7 +322,7 @@ func TestDiffNamesEachChange(t *testing.T) {
 	require.NoError(t, os.Remove(s.at("retyped")))
 	s.write("retyped/inner", nil)
 	s.write("fresh/deep", nil)
-	differences, _, err = Diff(t.Context(), f, unlimited)
+	differences, _, err = Diff(t.Context(), f, unlimited, new(Progress))
 	require.NoError(t, err)
 	assert.Equal(t, []Difference{
 		{s.at("closed"), "changed", []string{"mode"}},

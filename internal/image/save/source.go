@@ -237,6 +237,9 @@ func (s *source) list(ctx context.Context, n *node) error {
 		return err
 	}
 	for _, name := range names {
+		if omits := s.limits.Omits; omits != nil && omits(path.Join(n.path(), name.Name)) {
+			continue
+		}
 		n.children = append(n.children, &node{Record: format.Record{Name: name.Name}, parent: n, listed: name})
 	}
 	return n.deny(format.DenyRead, err)

@@ -46,7 +46,7 @@ func (s site) served(config standin.Config) site {
 }
 
 func (s site) changedIn(f *image.File) (paths []string) {
-	found, _, err := Diff(s.Context(), f, unlimited)
+	found, _, err := Diff(s.Context(), f, unlimited, new(Progress))
 	require.NoError(s, err)
 	for _, d := range found {
 		paths = append(paths, d.Path)

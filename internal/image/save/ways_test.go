@@ -28,7 +28,7 @@ func TestNothingIsSavedOrComparedFromBelowADirectoryThatWasMovedAndPutBack(t *te
 			return err
 		},
 		"a diff": func(s site, f *image.File) error {
-			_, _, err := Diff(s.Context(), f, unlimited)
+			_, _, err := Diff(s.Context(), f, unlimited, new(Progress))
 			return err
 		},
 	} {

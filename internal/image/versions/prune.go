@@ -31,12 +31,15 @@ type Obsolete struct {
 
 // Prune removes the abandoned drafts of file, and the versions that were replaced at least grace ago.
 // It returns them, and the replaced versions that it kept. A version stays while any symlink
-// beside file leads to it, and all stay while one may.
-func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
+// beside file leads to it, and all stay while one may. So do those whose paths are in needed.
+func Prune(file string, grace time.Duration, needed ...string) (removed, kept []Obsolete, err error) {
 	err = withStore(file, func(s store) error {
 		reached, err := s.reached() // which a save does without, since a link may lead to storage that hangs
 		if err != nil {
 			return err
+		}
+		for _, version := range needed {
+			reached[filepath.Base(version)] = true
 		}
 		obsolete, err := s.obsolete() // only now, since a link may have moved during that wait
 		if err != nil {

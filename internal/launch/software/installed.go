@@ -1,6 +1,7 @@
 package software
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,9 @@ type Installed struct {
 	Watched []installation
 	// Relocation is the job's, if it has snapshots that only the prefix serves.
 	Relocation job.Relocation
+	// Frozen says that the job's environment was frozen at its submission. FrozenCode is the job's, but for what is in place.
+	Frozen     bool
+	FrozenCode []string
 }
 
 // An installation records the directories that installers change.
@@ -87,7 +91,7 @@ func (all Installed) Unknown(step Search) string {
 
 // CheckSaved returns an error if a step would reach a saved tree by its ordinary path, which is live storage.
 func (all Installed) CheckSaved(step Search) error {
-	if len(all.Relocation.Saved) == 0 {
+	if len(all.Relocation.Saved)+len(all.FrozenCode) == 0 {
 		return nil
 	}
 	workDir, _ := filepath.Abs(step.WorkDir) // or else no program is found by a relative name
@@ -96,10 +100,10 @@ func (all Installed) CheckSaved(step Search) error {
 	if step.WorkDirCached {
 		workDir = job.PrefixMark + workDir
 	}
-	if step.Steps && p.Shell { // a script's own steps are checked when they come
+	if step.Steps && p.Shell && !all.Frozen { // a script's own steps are checked when they come
 		step.Environ = nil
 	}
-	return all.Relocation.CheckSaved(step.Command, step.Environ, p, workDir)
+	return cmp.Or(all.checkWorkDir(step, p, workDir), all.Relocation.CheckSaved(step.Command, step.Environ, p, workDir))
 }
 
 // readFiles is plainFiles that also tells a script by its first line.

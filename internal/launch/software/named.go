@@ -73,8 +73,12 @@ func (f *finder) placeNamed() {
 
 // whyInPlace returns what the command shows to need a tree at its own path, or "".
 func (f *finder) whyInPlace(t job.Tree) string {
-	saved := f.isSaved(t)
+	saved, frozen := f.isSaved(t), slices.Contains(f.spec.FrozenEnvironment, t.Real)
 	switch {
+	case frozen && (f.program.Shell || f.program.Installer):
+		return "what a shell script or an installer starts would run live code, and not what was frozen"
+	case frozen: // the job need not use it
+		return ""
 	case f.PrefixOnly && f.hasLaterCommands() && f.isEnvironment(t.Real):
 		return ""
 	case f.PrefixOnly && f.Script: // which may edit a file between two steps

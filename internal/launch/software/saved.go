@@ -31,6 +31,8 @@ func (f *finder) isSaved(t job.Tree) bool {
 
 // checkSaved puts a saved tree in place if the command would reach it by its ordinary path, and tells later steps what to check.
 func (f *finder) checkSaved() {
+	f.Installed.Frozen = len(f.spec.FrozenEnvironment) > 0
+	f.Installed.FrozenCode = slices.DeleteFunc(slices.Clone(f.spec.FrozenCode), f.isInPlace)
 	m := f.spec.Relocation()
 	if !f.PrefixOnly || len(m.Saved) == 0 {
 		return

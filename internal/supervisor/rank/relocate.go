@@ -249,6 +249,9 @@ func (m *relocator) setting(setting string) string {
 		if absolute := filepath.IsAbs(dir); absolute || name == "PYTHONPATH" && dir != "" && len(m.Saved) > 0 {
 			if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) && (absolute || job.WithinAny(full, m.Saved)) {
 				dir = m.prefix + full
+				if commands := m.CommandsDir(full); commands != "" && name == "PATH" {
+					dirs = append(dirs, m.prefix+commands)
+				}
 			}
 		}
 		dirs = append(dirs, dir)
@@ -264,7 +267,9 @@ func (m *relocator) plainDirs(searchPath string) (dirs []string) {
 		if _, ours := job.TreeOf(filepath.Clean(plain), m.Trees); ours {
 			dir = plain
 		}
-		dirs = append(dirs, dir)
+		if filepath.Dir(plain) != job.RankDir { // which is a CommandsDir
+			dirs = append(dirs, dir)
+		}
 	}
 	return dirs
 }

@@ -1,6 +1,7 @@
 #!/bin/bash
 # The user has a further group, so only the prefix serves an environment's snapshot. A package is edited in place after the save.
-# The rank imports the saved code, and a console script that it starts imports the edited code.  CONTROL=1 gives --in-place.
+# The rank imports the saved code, and a console script that it starts by its full path imports the edited code.
+# CONTROL=1 gives --in-place.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 tc=${TREECACHE:-$BIN/treecache}
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec timeout 200 unshare --mount --pid --net --fork --kill-child --mount-proc bash "$0" "$@"
@@ -20,7 +21,7 @@ setup me sh -ec "mkdir $package; echo 'word = \"saved\"' >$package/__init__.py
 	printf '#!$p/env/bin/python -B\nimport model; print(model.word)\n' >env/bin/tool; chmod +x env/bin/tool"
 sleep 1; setup me treecache snapshot save env --out env.snap
 setup me sh -c "echo 'word = \"edited\"' >$package/__init__.py"; sleep 1
-got=$(me treecache run --snapshot env.snap ${CONTROL:+--in-place env} -- python -Buc 'import model, os; print(model.word); os.system("tool")'); status=$?
+got=$(me treecache run --snapshot env.snap ${CONTROL:+--in-place env} -- python -Buc 'import model, os; print(model.word); os.system("'"$p"'/env/bin/tool")'); status=$?
 got=${got//$'\n'/ }
 [[ $got == saved* ]] || exit 2
 [[ $status != 0 || $got == "saved saved" ]] || { echo "BUG: the rank and its child ran \"$got\", and the job exited 0"; exit 1; }

@@ -1,0 +1,168 @@
+package submit
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+	"github.com/zeebo/xxh3"
+
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/memory"
+	"kestrel.example/treecache/internal/image/save"
+	"kestrel.example/treecache/internal/image/versions"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/software"
+)
+
+// A directory of code with more files or bytes than these surely holds data or output too.
+const mostFiles, mostBytes = 50_000, 1 << 30
+
+// jobOutput matches the files to which schedulers write a job's output by default. They grow while other jobs are submitted.
+var jobOutput = regexp.MustCompile(`/((slurm|flux)-[^/]+\.out|[^/]+\.[oe]\d+(\.\d+)?)$`)
+
+// choose returns what is to be frozen.
+func choose(code, excluded []string) (r Record, err error) {
+	if top := activeEnvironment(); top != "" {
+		if r.Environment, err = software.Installation(top); err != nil {
+			return r, err
+		}
+	}
+	for _, dir := range code {
+		if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+			return r, fmt.Errorf("--software: %q is not a directory", dir)
+		}
+		if dir = RealPath(dir); !job.WithinAny(dir, r.Environment) {
+			r.Code = job.Outermost(append(r.Code, dir))
+		}
+	}
+	if len(r.Dirs()) == 0 {
+		return r, errors.New("there is nothing to freeze: activate a conda environment or venv, or name your code with --software")
+	}
+	for _, path := range excluded {
+		name := filepath.Join(RealPath(filepath.Dir(filepath.Clean(path))), filepath.Base(path)) // which may be a symlink
+		if !job.WithinAny(filepath.Dir(name), r.Dirs()) {
+			return r, fmt.Errorf("--exclude: %q is not inside a directory that is frozen", path)
+		}
+		r.Live = append(r.Live, name)
+	}
+	for _, dir := range r.Environment {
+		if _, err := os.Stat(dir + "/condabin"); err == nil { // conda's base holds its other environments, and its downloads
+			r.Live = append(r.Live, dir+"/envs", dir+"/pkgs")
+		}
+	}
+	for _, dir := range r.Code {
+		if err := r.checkSize(dir); err != nil {
+			return r, err
+		}
+	}
+	return r, nil
+}
+
+// activeEnvironment returns the one that a shell would take Python from, or else the one that has been activated, or "".
+func activeEnvironment() string {
+	python, _ := exec.LookPath("python")
+	return cmp.Or(software.EnvironmentOf(filepath.Join("/", python)), os.Getenv("VIRTUAL_ENV"), os.Getenv("CONDA_PREFIX"))
+}
+
+// RealPath returns storage's own path, with no symlinks and no site installation's prefix.
+func RealPath(path string) string {
+	path, _ = filepath.Abs(path)
+	path, _ = job.CutSitePrefix(job.ResolvedAsFarAsItExists(path))
+	return path
+}
+
+// Dirs returns all directories that are frozen.
+func (r *Record) Dirs() []string { return slices.Concat(r.Environment, r.Code) }
+
+// omits reports whether the snapshot of the directory around path leaves that out. A venv inside the user's code has a snapshot of its own.
+func (r *Record) omits(path string) bool {
+	return slices.Contains(r.Live, path) || slices.Contains(r.Environment, path) || jobOutput.MatchString(path) && !job.WithinAny(path, r.Environment)
+}
+
+// checkSize refuses a huge directory of code as soon as that shows, and names the part that has made it so.
+func (r *Record) checkSize(dir string) error {
+	// Each is a share of what is allowed.
+	total, parts, largest := 0.0, map[string]float64{}, ""
+	return filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+		switch {
+		case err != nil || path == dir: // the save reports what cannot be read
+			return nil
+		case r.omits(path) && e.IsDir():
+			return fs.SkipDir
+		case r.omits(path):
+			return nil
+		}
+		share := 1.0 / mostFiles
+		if info, err := e.Info(); err == nil {
+			share = max(share, float64(info.Size())/mostBytes)
+		}
+		part, _, _ := strings.Cut(strings.TrimPrefix(path, dir+"/"), "/")
+		parts[part] += share
+		if parts[part] > parts[largest] {
+			largest = part
+		}
+		if total += share; total > 1 {
+			return fmt.Errorf("--software: %q is too large to freeze (the limit is about %d files or 1 GiB); leave its data and output live, as with --exclude %s",
+				dir, mostFiles, shellescape.Quote(filepath.Join(dir, largest)))
+		}
+		return nil
+	})
+}
+
+// freeze saves what record names, and writes that to file. The file is empty until then, which keeps other submissions from pruning.
+func (r Request) freeze(ctx context.Context, record *Record, file string) error {
+	store := filepath.Dir(filepath.Dir(file))
+	private, err := memory.Make(store)
+	if err == nil {
+		err = cmp.Or(private.Close(), os.MkdirAll(store+"/snapshots", 0o700), os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, nil, 0o600))
+	}
+	if err != nil {
+		return err
+	}
+	record.Versions, r.Storage.Omits = map[string]string{}, record.omits
+	for _, dir := range record.Dirs() {
+		name := fmt.Sprintf("%s/snapshots/%.40s-%x.snap", store, filepath.Base(dir), xxh3.HashString(dir))
+		if record.Versions[dir], err = r.versionOf(ctx, dir, name); err != nil {
+			return err
+		}
+	}
+	text, _ := json.Marshal(record) // never fails
+	return memory.WriteFile(file, text)
+}
+
+// versionOf returns a version of the snapshot called name that holds dir as it is now. A save alone would write
+// a new one whenever stamps cannot vouch for a file, as just after an install, or once conda has linked to it again.
+func (r Request) versionOf(ctx context.Context, dir, name string) (string, error) {
+	if version, err := versions.Resolve(name); err == nil && r.matchesStorage(ctx, version) {
+		return version, nil
+	}
+	saved, err := save.Save(ctx, dir, name, save.Choices{Shrink: true}, r.Storage, r.Progress)
+	if err != nil {
+		return "", err
+	}
+	if len(saved.Unsaved) > 0 {
+		r.Notify("not frozen, since you may not read it: %q", saved.Unsaved[0])
+	}
+	return versions.Resolve(name)
+}
+
+func (r Request) matchesStorage(ctx context.Context, version string) bool {
+	snapshot, err := image.OpenFile(version)
+	if err != nil {
+		return false
+	}
+	defer snapshot.Close()
+	differences, _, err := save.Diff(ctx, snapshot, r.Storage, r.Progress)
+	return err == nil && len(differences) == 0 && snapshot.CheckSums(ctx) == nil
+}
