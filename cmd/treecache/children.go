@@ -59,6 +59,10 @@ func serveAsChild() {
 		err = cores.Spin()
 	case launch.AgentCommand:
 		err = runAgent(dir, rest)
+	case launch.BranchCommand:
+		runtime.UnlockOSThread()
+		proc.IgnoreRanksSignals(true) // it ends with its agents
+		err = launch.Spawn(dir, os.Stdin, os.Stdout)
 	case launch.LauncherCommand:
 		if err = errors.New("no command to run"); len(rest) > 0 {
 			err = launch.BecomeLauncher(dir, rest)

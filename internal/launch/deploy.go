@@ -54,21 +54,21 @@ func isOwn(path string) string {
 	return `[ -O "` + path + `" ] && if [ -L "` + path + `" ]; then false; fi`
 }
 
-// bootstrap returns the command that starts an agent at a place in tree. One with no Seeds starts a seed, and its Sources are the other seeds.
-// An empty host and place are left to Slurm.
-func (f *Fleet) bootstrap(host, place string, tree relay.Tree) []string {
-	shell := []string{"/bin/sh", "-c", prologue + receive + epilogue}
-	if tree.Seeds > 0 {
-		shell = []string{"/bin/bash", "--norc", "-pc", prologue + pause + relay.FetchScript + epilogue}
+// bootstrap returns the command that starts an agent, but for its place. It is a seed's if isSeed, and is then given the other seeds' relays.
+func (f *Fleet) bootstrap(isSeed bool, otherSeeds ...string) []string {
+	shell := []string{"/bin/bash", "--norc", "-pc", prologue + pause + relay.FetchScript + epilogue}
+	if isSeed {
+		shell = []string{"/bin/sh", "-c", prologue + receive + epilogue}
 	}
 	settings := f.settings
-	if tree.Seeds == 0 {
-		settings.Seeds, tree.Sources = tree.Sources, nil
-	}
+	settings.Seeds = otherSeeds
 	encoded, _ := json.Marshal(settings) // never fails
-	return slices.Concat(shell, []string{
-		"treecache", f.Dir, programName, strconv.Itoa(len(f.executable)), f.sha256, string(encoded), host, place, strconv.Itoa(tree.Seeds),
-	}, tree.Sources)
+	return append(shell, "treecache", f.Dir, programName, strconv.Itoa(len(f.executable)), f.sha256, string(encoded))
+}
+
+// atPlace completes a bootstrap for a place in tree. An empty host and place are left to Slurm.
+func atPlace(bootstrap []string, host, place string, tree relay.Tree) []string {
+	return slices.Concat(bootstrap, []string{host, place, strconv.Itoa(tree.Seeds)}, tree.Sources)
 }
 
 // deploy starts an agent on each host: first on the seeds, and then on the rest, which fetch from those.
@@ -112,7 +112,7 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 				seeds, rest = append(seeds, host), slices.Delete(rest, at, at+1)
 			}
 			for i := old; i < len(seeds); i++ {
-				f.transport.startAgent(ctx, f, seeds[i], 0, relay.Tree{Sources: f.relaysOf(slices.Concat(seeds[:i], seeds[i+1:]))})
+				f.transport.startSeed(ctx, f, seeds[i], f.relaysOf(slices.Concat(seeds[:i], seeds[i+1:])))
 			}
 			rounds, began = rounds+1, time.Now()
 		case pending == 0:
@@ -126,19 +126,14 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 func (shells) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
 	if f.allocation.Slurm != nil {
 		f.startSteps(ctx, seeds, hosts)
-		return
-	}
-	tree := f.tree(seeds, hosts)
-	for i, host := range hosts {
-		branch, place := tree.For(i)
-		f.transport.startAgent(ctx, f, host, place, branch)
+	} else {
+		f.spread(ctx, seeds, hosts)
 	}
 }
 
-// startAgent starts one host's agent by a command of its own.
-func (shells) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
-	c := f.allocation.Command(ctx, host, f.bootstrap(host, strconv.Itoa(place), tree))
-	f.spawned.Go(func() { f.runAgents(c, hosts.NewRoll([]string{host}), tree.Seeds == 0) })
+func (shells) startSeed(ctx context.Context, f *Fleet, host string, others []string) {
+	c := f.allocation.Command(ctx, host, atPlace(f.bootstrap(true, others...), host, "0", relay.Tree{}))
+	f.spawned.Go(func() { f.runAgents(c, hosts.NewRoll([]string{host}), true) })
 }
 
 // tree returns the tree that leads from the relays of seeds to hosts.

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"kestrel.example/treecache/internal/launch/relay"
 )
 
 // slowHosts is a transport whose seeds each take a while to start.
@@ -20,7 +18,7 @@ type slowHosts struct {
 	seeds, others []string
 }
 
-func (s *slowHosts) startAgent(_ context.Context, f *Fleet, host string, _ int, _ relay.Tree) {
+func (s *slowHosts) startSeed(_ context.Context, f *Fleet, host string, _ []string) {
 	s.seeds = append(s.seeds, host)
 	time.AfterFunc(s.delay, func() { f.tracker.record(message{listening, host, reservation{}.String()}, time.Now()) })
 }

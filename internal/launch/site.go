@@ -12,7 +12,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/hostlist"
-	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
@@ -152,14 +151,10 @@ func (s site) agentRequest(f *Fleet) agentRequest {
 	return r
 }
 
-func (s site) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
-	r, b, seed := s.agentRequest(f), fanout.Branch{Host: host, Address: f.allocation.Address(host)}, tree.Seeds == 0
-	if seed {
-		r.Settings.Seeds = tree.Sources
-	} else {
-		b.Args = tree.SourcesOf(place)
-	}
-	s.startAgents(ctx, f, r, seed, b)
+func (s site) startSeed(ctx context.Context, f *Fleet, host string, others []string) {
+	r := s.agentRequest(f)
+	r.Settings.Seeds = others
+	s.startAgents(ctx, f, r, true, fanout.Branch{Host: host, Address: f.allocation.Address(host)})
 }
 
 // startAgents starts one on each host of branches, whose Args are the relays from which it fetches the description.

@@ -47,7 +47,7 @@ func (f *Fleet) startStep(ctx context.Context, seeds []string, r *hosts.Roll) {
 	}
 	// Slurm passes a step's arguments down a tree of its own, so they can hold ours.
 	tree := f.tree(seeds, r.Hosts)
-	step := f.allocation.Slurm.Step(ctx, list.Name(), r.Hosts, stepCommand(tree, r.Hosts, f.bootstrap("", "", tree)))
+	step := f.allocation.Slurm.Step(ctx, list.Name(), r.Hosts, stepCommand(tree, r.Hosts, atPlace(f.bootstrap(false), "", "", tree)))
 	r.Spare = func(spare *hosts.Roll, silent []string) {
 		f.tracker.skip(silent, listening, time.Now().Add(spare.Patience))
 		if !f.isStopping() {

@@ -2,14 +2,12 @@ package launch
 
 import (
 	"context"
-
-	"kestrel.example/treecache/internal/launch/relay"
 )
 
 // A transport is how a Fleet reaches its agents: by shells, or through a site's listeners.
 type transport interface {
-	// startAgent starts one at a place in tree. With no Seeds it starts a seed, and the Sources are the other seeds.
-	startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree)
+	// startSeed starts an agent that the launcher itself feeds. Others are the relays of the other seeds.
+	startSeed(ctx context.Context, f *Fleet, host string, others []string)
 	// deploy starts an agent on each of hosts, below the relays of seeds.
 	deploy(ctx context.Context, f *Fleet, seeds, hosts []string)
 	// ask returns what a subcommand, such as SummaryCommand, prints about the launch on a host.

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"io"
 	"sync"
 )
 
@@ -31,6 +32,14 @@ func (l *Log) Write(text []byte) (int, error) {
 
 // End says that no more lines come.
 func (l *Log) End() { l.add(frame{Kind: end}, true) }
+
+// Open returns a context that ends when the log does.
+func (l *Log) Open() context.Context { return l.open }
+
+// CopyTo writes all lines to w, from the first, until the log or ctx ends.
+func (l *Log) CopyTo(ctx context.Context, w io.Writer) {
+	l.follow(ctx, func(f frame) { _, _ = io.WriteString(w, f.Text) }) // its reader may have ended
+}
 
 // add appends f if it is new, or is the next of the log that this one copies.
 func (l *Log) add(f frame, isNew bool) {

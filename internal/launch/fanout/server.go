@@ -38,7 +38,7 @@ func (s *Server[Task]) sessionOf(o Order[Task]) *session {
 	input, w := io.Pipe()
 	go func() {
 		defer w.Close()
-		own.input.follow(attended, func(f frame) { _, _ = io.WriteString(w, f.Text) }) // the task may have ended
+		own.input.CopyTo(attended, w)
 	}()
 	go func() {
 		defer own.output.End()

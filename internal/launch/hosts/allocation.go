@@ -23,8 +23,8 @@ type Allocation struct {
 	// Slurm is set if its steps reach the hosts. Otherwise Shell does.
 	Slurm *Slurm
 	Shell Shell
-	// brokers gives the host of each of Flux's brokers, by its rank. A host may have several.
-	brokers []string
+	// ranks gives that of the first of Flux's brokers on each host.
+	ranks map[string]int
 	// IsDefault says that neither a scheduler nor the user has named any host.
 	IsDefault bool
 	// Addresses gives the scheduler's own address of a host, whose name may resolve nowhere else.
@@ -124,4 +124,4 @@ func (a Allocation) Command(ctx context.Context, host string, argv []string) *ex
 }
 
 // Target returns what a's Shell needs to know of a host.
-func (a Allocation) Target(host string) Target { return Target{host, slices.Index(a.brokers, host)} }
+func (a Allocation) Target(host string) Target { return Target{host, a.ranks[host]} }

@@ -28,7 +28,11 @@ func fluxAllocation(ctx context.Context) (a Allocation, err error) {
 		return a, err
 	}
 	a.Shell = Shell{Words: []string{ask.Path}, IsFlux: true} // found before a shim of that name comes on PATH
-	a.brokers, err = hostlist.Expand(string(list))
+	brokers, err := hostlist.Expand(string(list))
+	a.ranks = map[string]int{}
+	for rank, host := range slices.Backward(brokers) {
+		a.ranks[host] = rank
+	}
 	return a, err
 }
 
@@ -36,11 +40,11 @@ func fluxAllocation(ctx context.Context) (a Allocation, err error) {
 // One `flux exec` for all hosts would pass on no input while any of its brokers hangs.
 func fluxExec(flux string, rank int, argv []string) []string {
 	return slices.Concat(
-		// A broker kills the command of a `flux exec` that dies, and the cache must outlast a launcher that does.
-		// Without stdbuf it would hold an agent's messages until the end.
+		// Without stdbuf, `flux exec` would hold an agent's messages until the end.
 		SystemShell(), []string{"-c", `trap "" PIPE; exec /usr/bin/stdbuf -oL "$0" "$@"`},
 		[]string{flux, "exec", "--quiet", "--dir=/", fmt.Sprint("--rank=", rank)},
 		// Flux passes on the whole environment, which would send each host's shell to look for libraries on storage.
-		SystemShell(), []string{"-c", `unset LD_LIBRARY_PATH LD_PRELOAD; exec "$0" "$@"`},
+		// A broker kills the process group of a command whose `flux exec` dies, and the cache must outlast the host that started it.
+		SystemShell(), []string{"-c", `unset LD_LIBRARY_PATH LD_PRELOAD; exec /usr/bin/setsid -w "$0" "$@"`},
 		argv)
 }

@@ -1,8 +1,11 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"debug/elf"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,14 +35,50 @@ type Target struct {
 
 // Command returns the one that runs argv on a host, which may be this machine.
 func (s Shell) Command(ctx context.Context, on Target, argv []string) *exec.Cmd {
-	switch {
-	case IsLocal(on.Name):
-		return Background(ctx, argv)
-	case s.IsFlux:
-		return Background(ctx, fluxExec(s.Words[0], on.Rank, argv))
-	default:
-		return Background(ctx, slices.Concat(s.Words, []string{on.Name, shellescape.QuoteCommand(argv)}))
+	if !IsLocal(on.Name) {
+		argv = s.remote(on, argv)
 	}
+	return Background(ctx, argv)
+}
+
+func (s Shell) remote(on Target, argv []string) []string {
+	if s.IsFlux {
+		return fluxExec(s.Words[0], on.Rank, argv)
+	}
+	return slices.Concat(s.Words, []string{on.Name, shellescape.QuoteCommand(argv)})
+}
+
+// Open starts argv on a host. Its output has its errors too, and ends with an error that tells how it ended.
+func (s Shell) Open(ctx context.Context, on Target, argv []string) (input io.WriteCloser, output io.Reader) {
+	c := s.Command(ctx, on, argv)
+	output, w := io.Pipe()
+	c.Stdout, c.Stderr = w, w
+	input, err := c.StdinPipe()
+	go func() {
+		if err == nil {
+			err = c.Run()
+		}
+		w.CloseWithError(fmt.Errorf("%s ended: %w", filepath.Base(c.Path), cmp.Or(err, io.EOF)))
+	}()
+	return input, output
+}
+
+// Hops reports whether any of the first few hosts can use s to reach the next one, within patience.
+func (s Shell) Hops(ctx context.Context, hosts []Target, patience time.Duration) bool {
+	const tries = 8
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	count := min(tries, len(hosts)-1)
+	worked := make(chan bool, count)
+	for i := range count {
+		go func() { worked <- s.Command(ctx, hosts[i], s.remote(hosts[i+1], []string{"true"})).Run() == nil }()
+	}
+	for range count {
+		if <-worked {
+			return true
+		}
+	}
+	return false
 }
 
 // Background returns a command that the terminal's signals do not reach, since
