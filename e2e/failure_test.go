@@ -161,6 +161,27 @@ mmap.mmap(cached, 0, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE, prot=mmap.PROT_
 	assert.Contains(t, r.stderr, "would have tried for ever to map")
 }
 
+// hiddenPopulators changes a cached file, and has 32 processes that /proc hides take turns at a page of it. It prints how they end.
+const hiddenPopulators = `import ctypes, mmap, os, signal, sys
+cached = os.open(sys.argv[1] + sys.argv[2], os.O_RDONLY)
+os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"x", 0)
+PR_SET_DUMPABLE = 4
+for _ in range(32):
+    if os.fork() == 0:
+        ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
+        signal.alarm(60)
+        mmap.mmap(cached, 4 << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE, prot=mmap.PROT_READ, offset=40 << 20)
+        os._exit(0)
+print({signal.Signals(os.wait()[1] & 127).name for _ in range(32)})`
+
+func TestThePopulatingCallsOfProcessesThatProcHidesEnd(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, "head -c 64M /dev/zero >big")
+	r := treecache(t, "local", "--nodes", "1", "--", "env", "TREECACHE_PLAIN_ERRORS=1", systemPython, "-c", hiddenPopulators, "{treecache}", top+"/big")
+	assert.Equal(t, "{'SIGKILL'}\n", r.stdout, r.stderr)
+}
+
 func TestAReaderThatProcHidesOutlivesAnyNumberOfErrors(t *testing.T) {
 	t.Parallel()
 	top := t.TempDir()

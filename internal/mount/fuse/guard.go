@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -31,6 +32,8 @@ type guard struct {
 	logging rate.Sometimes
 	// since is when the connection was taken over. An inherited request may have come later than it is counted from.
 	since time.Time
+	// stopTests has a *stopTest for each hidden caller that has had a read fail.
+	stopTests sync.Map
 }
 
 func newGuard(o Options) *guard {
@@ -45,8 +48,8 @@ func (g *guard) failed(q question, err error, due time.Time) {
 		return
 	}
 	g.Counters.fail(file, err)
-	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
-		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
+	if q.isRead() { // before it has its answer, and after the job has failed
+		defer g.killIfPopulating(q, err)
 	}
 	if group, lacks := g.lacksGroupFor(q, err); lacks {
 		err = fmt.Errorf("the cache lacks the job's group %d, in which this node's name service does not list the user: %w", group, err)
@@ -212,13 +215,15 @@ func (g *guard) programOf(q question) (path string, foreign bool) {
 }
 
 func (g *guard) kill(q question, risk string, err error) {
-	program, foreign := g.programOf(q)
-	if !foreign {
-		return
+	if program, foreign := g.programOf(q); foreign {
+		g.killCaller(q.caller, program, risk, err)
 	}
+}
+
+func (g *guard) killCaller(c caller, program, risk string, err error) {
 	g.logging.Do(func() {
-		slog.Error(fmt.Sprintf("killed process %d (%q), which %s: %v", q.caller, program, risk, err))
+		slog.Error(fmt.Sprintf("killed process %d (%q), which %s: %v", c, program, risk, err))
 	})
 	// The caller still waits for the answer. No signal but this one is sure to act before it goes on.
-	_ = unix.Kill(int(q.caller), unix.SIGKILL)
+	_ = unix.Kill(int(c), unix.SIGKILL)
 }
