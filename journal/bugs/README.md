@@ -383,7 +383,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`recovery3-read-outage-jams-hold`](recovery3-read-outage-jams-hold.md) | Failing reads spent all the fetches of a preload |
 | open | [`recovery3-read-outage-kills-file`](recovery3-read-outage-kills-file.md) | A file whose reads fail for 20 s, while its `stat` works, is lost to the job |
 | fixed | [`recovery3-trial-spends-last-fetch`](recovery3-trial-spends-last-fetch.md) | A root's trial handover cost items their last fetch |
-| open | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
+| fixed | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
 | fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
 | fixed | [`second3-dead-submount-refuses-job`](second3-dead-submount-refuses-job.md) | A dead mount within `--path` input refused a large job that never reads it |
 | fixed | [`second3-one-item-blocks-handover`](second3-one-item-blocks-handover.md) | One item on its second fetch kept a root whose reads fail in the lead |
@@ -395,8 +395,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
 | fixed | [`core4-trial-outlasts-deadline`](core4-trial-outlasts-deadline.md) | A late trial turned a stall of 14 s into `EIO` |
 | fixed | [`watch4-hidden-reader-killed`](watch4-hidden-reader-killed.md) | A reader that `/proc` hides is killed for its 1,000th error |
-| open | [`watch4-populate-hidepid`](watch4-populate-hidepid.md) | With `hidepid=2`, a populating call that `/proc` hides never ends |
-| open | [`watch4-populate-many-ranks`](watch4-populate-many-ranks.md) | The populating calls of many ranks that `/proc` hides do not end in time |
+| fixed | [`watch4-populate-hidepid`](watch4-populate-hidepid.md) | With `hidepid=2`, a populating call that `/proc` hides never ends |
+| fixed | [`watch4-populate-many-ranks`](watch4-populate-many-ranks.md) | The populating calls of many ranks that `/proc` hides do not end in time |
 | fixed | [`trial4-second-trial-outlasts-call`](trial4-second-trial-outlasts-call.md) | After two trials, a read of 8 MiB can wait twice, and end short |
 | fixed | [`trial4-second-trial-stakes-last-fetch`](trial4-second-trial-stakes-last-fetch.md) | A stall of 12 s, and then 4 s of errors, lost a file for the rest of the job |
 | fixed | [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md) | A file that storage took 7 to 20 s to read gave `EIO` |

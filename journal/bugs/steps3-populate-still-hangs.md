@@ -1,6 +1,6 @@
 # `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides
 
-Case: `steps3-populate-still-hangs`. Section: 10. Status: open.
+Case: `steps3-populate-still-hangs`. Section: 10. Status: fixed.
 
 **Found by** an independent tester (a model) of the launcher's fixes, and one of the core.
 
@@ -13,3 +13,10 @@ That ended the call. But a process that is not dumpable shows no count, so [one 
 
 **Tried and wrong.** Only on paper: the kernel's retry is the same request as a program's. Reads from the page cache never reach the mount, so they cannot end a streak, and a tight loop shows neither a pause nor user time.
 To kill only where the count shows, as under Yama, would still take a program that handles `SIGBUS` for one that populates.
+
+**Fix.** After 8 failed reads, and each time that the count has doubled, a hidden thread is sent `SIGSTOP`. A reader stops as its call returns, and gets `SIGCONT` after a second with no request.
+A thread that has 8 more failures meanwhile has not left the kernel, and is killed (`mount/fuse/stoptest.go`). A first form stopped it for a fixed second, which would never catch a thread on a starved node.
+
+**Test.** `TestThePopulatingCallsOfProcessesThatProcHidesEnd`. The case was right in 5 of 5 runs.
+
+**Cost.** A hidden reader with 1,100 errors is stopped for 8 s in all. Its parent can see it stop, and if the mount process dies in that second it stays stopped.
