@@ -46,7 +46,7 @@ END`, "work-on-storage")
 	assert.Equal(t, "written\nwritten\nworker has storage\nworker has the cache\n", c.stdout)
 }
 
-func TestALaunchSaysWhereLinksLeadOutOfADirectoryInPlace(t *testing.T) {
+func TestADryRunSaysWhereLinksLeadOutOfADirectoryInPlace(t *testing.T) {
 	c := inCentre(t, `mkdir -p backing/model/{blobs,v1}; echo weights >backing/model/blobs/1; ln -s ../blobs/1 backing/model/v1/part
 as-user treecache run --dry-run --in-place /shared/storage/model/v1 -- true >links
 as-user treecache run --dry-run --in-place /shared/storage/model -- true >whole`)

@@ -11,7 +11,6 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
@@ -84,9 +83,6 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	for _, r := range byReason(f.found.Left) {
 		say("left on storage: %s (%s)", firstFew(r.dirs), r.why)
 	}
-	if out, _ := memory.Within(lookLimit, func() ([]string, error) { return software.LinkedOut(spec.RequiredInPlace, spec.InPlace, mounts), nil }); len(out) > 0 {
-		say("left on storage: %s (where links in a directory of --in-place lead; name that too)", firstFew(out))
-	}
 	if f.found.ImportsWorkDir {
 		say("left on storage: what `python -m` finds in the working directory; --software covers it only with `srun --chdir %s$PWD`", job.PrefixMark)
 	}
@@ -140,6 +136,10 @@ func (f *jobFlags) describe(spec *job.Spec, command []string, mounts storage.Mou
 			how = "for the whole job"
 		}
 		say("cached in place, %s: %s", how, firstFew(asked))
+	}
+	// A launch cannot look, since it would list those directories twice.
+	if out := software.LinkedOut(spec.RequiredInPlace, spec.InPlace, mounts); len(out) > 0 {
+		say("left on storage: %s (where links in a directory of --in-place lead; name that too)", firstFew(out))
 	}
 	if len(spec.Software)+len(spec.SavedDirs) == 0 {
 		say("no software would be cached")
