@@ -28,6 +28,8 @@ In a batch job it was exact: with whole nodes the step was refused, and on a sha
 
 **Remedy.** `srun --chdir=/ env --chdir=DIR PROGRAM`.
 
+A further reader (a model) agrees that this is a limit, by reasoning only: with both hooks replaced, nothing of the installation runs before the task.
+
 ## A second kind, which is fixed
 
 An `srun` outside the job's nodes could not see which directories are cached in place there, so its step also ran in `/tmp` and exited 0.
