@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,16 +40,15 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 	if key.Kind == item.KindLock {
 		return answer(item.Answer{}, c.run(key, func() error { return c.unlocked(key.Path, file) }))
 	}
-	offset, length := key.Range()
-	if p := r.pinned.pins[key.Path]; p.entry.Inline && Same(p.entry, file) && offset == 0 {
+	got, size := extentOf(key, file, buf)
+	if p := r.pinned.pins[key.Path]; p.entry.Inline && Same(p.entry, file) && got.offset == 0 {
 		return item.Answer{Body: buf[:copy(buf, p.content)]}, nil
 	}
-	got, size := extent{buf: buf, offset: offset, more: offset+length < file.Size}, int(min(file.Size-offset, length))
 	err := c.run(key, func() error {
 		if !file.IsFile() || size <= 0 {
 			return hopeless{errors.New("there is no such chunk")}
 		}
-		return c.chunk(key.Path, file, &got, size)
+		return c.chunk(key.Path, file, got, size)
 	})
 	return answer(item.Answer{Body: buf[:got.n], Hole: got.hole}, err)
 }
@@ -62,24 +62,9 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	}
 	defer h.release()
 	var readErr error
-	read := func() {
-		if got.more && file.IsSparse() && c.isHole(h, got.offset, got.offset+int64(size)) { // the end is read, which tests for locks
-			turn.Part().Withdraw()
-			clear(got.buf[:size])
-			got.n, got.hole = size, true
-			return
-		}
-		readErr = c.fillMerged(turn.Part(), h, got, size)
-	}
-	st, err := h.validation.validate(turn, read, func() (stat, error) { return c.forAll().settledInPlace(h) })
-	switch {
+	switch err := c.validated(h, file, c.began, func() { readErr = c.readRange(turn.Part(), h, file, got, size) }); {
 	case err != nil:
 		return err
-	case st.Ctime != file.Ctime || st.Size != file.Size:
-		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
-	case c.MayHaveMoved(c.wayToContent(h), h.openedBy(c.began)):
-		c.handles.forget(h) // the server may have opened another tree's file for it
-		return hopeless{ErrUnvalidated}
 	case isDenial(readErr):
 		return c.denial(path, h, file, unix.R_OK)
 	case readErr != nil:
@@ -88,21 +73,47 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	return got.check(size)
 }
 
+// readRange fills got, unless it lies in a hole. part may be nil.
+func (c *call) readRange(part *Part, h *handle, file item.Entry, got *extent, size int) error {
+	if got.more && file.IsSparse() && c.isHole(h, got.offset, got.offset+int64(size)) { // the end is read, which tests for locks
+		part.Withdraw()
+		clear(got.buf[:size])
+		got.n, got.hole = size, true
+		return nil
+	}
+	return c.fillMerged(part, h, got, size)
+}
+
+// validated calls read, and fails unless h has been the snapshot's file, and in its place, since the read began.
+func (c *call) validated(h *handle, file item.Entry, began time.Time, read func()) error {
+	st, err := h.validation.validate(turnOf(c.ctx), read, func() (stat, error) { return c.forAll().settledInPlace(h) })
+	switch {
+	case err != nil:
+		return err
+	case st.Ctime != file.Ctime || st.Size != file.Size:
+		return changedFile(h.path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
+	case c.MayHaveMoved(c.wayToContent(h.mount, h.path), h.openedBy(began)):
+		c.handles.forget(h) // the server may have opened another tree's file for it
+		return hopeless{ErrUnvalidated}
+	}
+	return nil
+}
+
 // settledInPlace is settled, but also fails unless the way to h holds.
 func (c *call) settledInPlace(h *handle) (stat, error) {
 	st, err := c.settled(h)
 	if err == nil {
-		err = c.checkWay(c.wayToContent(h))
+		err = c.checkWay(c.wayToContent(h.mount, h.path))
 	}
 	return st, err
 }
 
-// wayToContent returns the Way of what is read from h.
-func (r *Reader) wayToContent(h *handle) Way {
-	if slices.Contains(r.config.Checked, h.path) {
+// wayToContent returns the Way of what is read from a file on m.
+func (r *Reader) wayToContent(m *mount, file string) Way {
+	if slices.Contains(r.config.Checked, file) {
 		return Way{}
 	}
-	return r.wayTo(h.mount, h.path)
+	return r.wayTo(m, file)
 }
 
 // forAll returns a call for a stat that serves other calls too, and so outlives this one's context.
@@ -122,6 +133,12 @@ type extent struct {
 	doubted bool
 	// hole says that it lies in one, and was not read.
 	hole bool
+}
+
+// extentOf returns an empty extent for a range of file, and how many bytes that has.
+func extentOf(key item.Key, file item.Entry, buf []byte) (_ *extent, size int) {
+	offset, length := key.Range()
+	return &extent{buf: buf, offset: offset, more: offset+length < file.Size}, int(min(file.Size-offset, length))
 }
 
 // span returns how much to ask storage for, to get size bytes. Direct I/O takes the end of a file as a whole page.

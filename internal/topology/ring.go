@@ -40,6 +40,23 @@ func (t *Topology) walkRing(from, count int) []Node {
 	return nodes
 }
 
+// chunksPerOpen is how many chunks of a file are worth the operation that it costs one more reader to find it.
+const chunksPerOpen = 16
+
+// Reader returns the node that reads a chunk from storage, in a file of so many, once skip others have been
+// passed over. The readers are the root and the nodes after it on the ring. A file's chunks take turns among
+// some of them. If that is all nodes, each chunk is read by its first replica, which spares it a trip.
+func (t *Topology) Reader(root Node, readers int, chunk item.Key, chunks uint32, skip int) Node {
+	size, first, id := len(t.ring), int(t.places[root].ring), t.ID(chunk)
+	readers = min(readers, size)
+	sharing := min(max(chunks/chunksPerOpen, 1), uint32(readers))
+	turn := int(id.Place()-chunk.Index) + int(chunk.Index%sharing)
+	if int(sharing) == size {
+		turn = t.firstReplica(id) + size - first
+	}
+	return t.ring[(first+(turn+skip)%readers)%size]
+}
+
 // fullMesh is the largest job in which every node may have a link to every other.
 const fullMesh = 300
 

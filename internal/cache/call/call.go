@@ -63,6 +63,11 @@ func (t *Table) Call(to topology.Node, op link.Op, body []byte, reply Reply) {
 	t.send(&call{to: to, op: op, body: body, reply: reply, lastTry: protocol.IsLocal(to)})
 }
 
+// CallOnce sends a request that is not safe to repeat. It goes over one link, and so to one process.
+func (t *Table) CallOnce(to topology.Node, op link.Op, body []byte, reply Reply) {
+	t.send(&call{to: to, op: op, body: body, reply: reply, lastTry: true})
+}
+
 func (t *Table) send(c *call) {
 	if t.health.Verdict(c.to) == health.Down {
 		c.reply(Lost, nil)

@@ -180,7 +180,7 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 		return on(protocol.ReadID(request))(func(id item.ID) { n.holds(from, id, reply) })
 	case protocol.OpSurvey:
 		n.survey(n.Self, slices.Clone(request), func(answers []byte) { reply(call.Done, answers) })
-	case protocol.OpCheckup, protocol.OpHedge, protocol.OpHandIn, protocol.OpSpin, protocol.OpOrder, protocol.OpRemember:
+	case protocol.OpCheckup, protocol.OpHedge, protocol.OpHandIn, protocol.OpDelegate, protocol.OpSpin, protocol.OpOrder, protocol.OpRemember:
 		n.Host.Serve(op, slices.Clone(request), reply)
 	default:
 		return errors.ErrUnsupported

@@ -20,7 +20,7 @@ func TermsOf(b root.Budget) replica.Terms {
 // Fetched hands an item that the root has just cached to those who wait for it, and to its replicas. It then calls kept.
 func (n *Node) Fetched(key item.Key, size int, terms replica.Terms, kept func()) {
 	id := n.Topology.ID(key)
-	if terms.Stake == protocol.Replaceable { // a later root could not find a reader's copy
+	if terms.Stake == protocol.Replaceable && terms.Bypass == 0 { // a later root could not find a reader's copy
 		shard := n.Router.Divert(id, n.Replica.Roomy(), n.Replica.IsBusy)
 		terms.Readers, terms.Bypass = shard.Readers, shard.Bypass
 	}
@@ -32,6 +32,16 @@ func (n *Node) Fetched(key item.Key, size int, terms replica.Terms, kept func())
 		n.Router.Kept(id, size)
 		kept()
 	})
+}
+
+// Reader returns the first node for a chunk that is up and fit, among so many that read storage. This node, the root, is always fit.
+func (n *Node) Reader(chunk item.Key, chunks uint32, readers int, isFit func(node int) bool) topology.Node {
+	for turn := 0; ; turn++ {
+		node := n.Topology.Reader(n.Self, readers, chunk, chunks, turn)
+		if node == n.Self || isFit(int(node)) && n.Health.Verdict(node) == health.Up {
+			return node
+		}
+	}
 }
 
 // Recover brings the root an item that has been fetched before, from its replicas or else

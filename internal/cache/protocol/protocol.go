@@ -43,6 +43,7 @@ const (
 	OpCheckup  // a mount point: succeeds if the storage there answers; replies with a ticket
 	OpHedge    // Hedge: replies with the Progress of its read
 	OpHandIn   // HandIn: succeeds if the root then has the item
+	OpDelegate // a request of root.Root.ServeDelegated, which is never repeated
 	OpSpin     // replies with the Progress of a thread that spins
 	OpRemember // a batch for the memory writer, or nothing, which has the root send its last
 

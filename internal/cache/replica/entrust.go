@@ -133,7 +133,10 @@ func (k *Replica) path(m protocol.Keep) []topology.Node {
 		return k.Topology.Path(replica, k.Topology.TreeOf(m.Key))
 	}
 	proxy := k.Topology.Deputy(m.Holder, m.ID)
-	if proxy == topology.None && m.Bypass != 0 && len(m.Readers) == 0 { // ranks are running, and links to all replicas would leave the trees too little of the root's uplink
+	switch {
+	case m.Holder == k.Self && !k.Leading: // it has read the item for the root, and has few links
+		proxy = k.Topology.Proxy(m.Holder, m.ID)
+	case proxy == topology.None && m.Bypass != 0 && len(m.Readers) == 0: // ranks are running, and links to all replicas would leave the trees too little of the root's uplink
 		proxy = k.Topology.Across(m.Holder, m.ID)
 	}
 	if proxy != topology.None && proxy != replica {

@@ -109,3 +109,23 @@ func (r *Router) pumpReplicas() {
 		r.find(protocol.Peek{ID: f.id, Need: f.need | protocol.Ahead}, weight(f.key), proxy, replicas, r.after(f))
 	}
 }
+
+// referAll is for a chunk that another node has read from storage, and given to its replicas. The root takes
+// it only for its own ranks. A waiter that needs the bytes asks again, as after an eviction.
+func (r *Router) referAll(f *flight) {
+	for _, a := range f.askers {
+		if a.isPeer() {
+			r.refuse(a.node, f.id, protocol.AskReplicas)
+		}
+	}
+	waiters := f.waiters
+	f.askers, f.waiters = slices.DeleteFunc(f.askers, asker.isPeer), nil
+	if len(f.askers) > 0 {
+		r.askReplicas(f, true)
+	} else {
+		r.end(f)
+	}
+	for _, done := range waiters {
+		done(nil)
+	}
+}

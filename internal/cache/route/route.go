@@ -441,6 +441,8 @@ func (r *Router) Fetched(id item.ID, interrupted bool, fail *protocol.Fail) {
 	delete(r.fetching, id)
 	switch f := r.flights.Get(id); {
 	case f == nil || f.stage != atStorage:
+	case fail != nil && fail.Scope == protocol.AskReplicas:
+		r.referAll(f)
 	case fail != nil:
 		r.fail(f, fail)
 	case r.Cache.InMemory(id):
