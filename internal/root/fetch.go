@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/prefetch/imports"
+	"kestrel.example/treecache/internal/root/queue"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -52,17 +53,21 @@ type fetch struct {
 	page uint32
 	// turn is set once it has joined the queue.
 	turn *turn
-	// leaveLane gives up its place in its directory's lane, if it still has one.
-	leaveLane func()
 	// checker, if set, has its answer wait for a round.
 	checker storage.Checker
-	// suffices, if set, is given storage's answer, and reports whether that need not be cached.
-	suffices func(item.Answer) bool
+	// check is set if it is one of the launch memory's. If that finds its name unchanged, nothing is cached.
+	check     *check
+	unchanged bool
 }
 
 // isStat reports whether f takes only attributes of storage: a file's alone, or those of a listed directory.
-func (f *fetch) isStat() bool {
-	return f.key.Kind == item.KindStat || f.row != nil && f.row.Type == syscall.DT_DIR
+func (f *fetch) isStat() bool { return f.key.Kind == item.KindStat || f.isListedDir() }
+
+func (f *fetch) isListedDir() bool { return f.row != nil && f.row.Type == syscall.DT_DIR }
+
+// isGuessedDir reports whether f is for a directory that no rank has named, in this launch or an earlier one.
+func (r *Root) isGuessedDir(f *fetch) bool {
+	return f.isListedDir() && f.urgency != item.Demand && r.questionOf(f.key) == nil
 }
 
 // Fetch brings an item into the cache. If ctx ends while it waits its turn it
@@ -148,16 +153,10 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if err := r.awaitReaders(ctx, f); err != nil {
 		return err
 	}
-
-	f.leaveLane, err = r.enterLane(ctx, f)
-	defer f.leaveLane()
-	if err != nil {
-		return err
-	}
 	if err := r.awaitTurn(ctx, f); err != nil {
 		return err
 	}
-	defer func() { f.turn.leave() }() // it may have another by then
+	defer f.turn.leave()
 	endRead, err := r.beginRead(f)
 	defer endRead()
 	if err != nil {
@@ -172,7 +171,6 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 		buf = pooled[:]
 	}
 	answer, err := r.readGranted(f, buf)
-	f.leaveLane()
 	if errors.Is(err, ledger.ErrSpent) {
 		if r.overlapping(f.key) > f.overlapped { // it can be made from the item that took its last fetch
 			return ledger.ErrConflict
@@ -201,7 +199,8 @@ func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
 		return err
 	}
 	r.failures.forget(f.key)
-	if f.suffices != nil && f.suffices(answer) {
+	if c := f.check; c != nil && c.run.Matches(c.index, answer) {
+		f.unchanged = true
 		return nil
 	}
 	if answer.Hole {
@@ -226,14 +225,14 @@ func (r *Root) priority(f *fetch) item.Urgency {
 	}
 	input := r.input.Load()
 	// Output may soon change a directory, so those are not put off.
-	isDir := f.key.Kind == item.KindListing || f.row != nil && f.row.Type == syscall.DT_DIR
+	isDir := f.key.Kind == item.KindListing || f.isListedDir()
 	if isDir || !input.holds(f.key) || input.reached.Load() {
 		return f.urgency
 	}
 	switch {
 	case !r.started():
 	case f.urgency == item.Idle:
-		return filler
+		return queue.Filler
 	default:
 		input.reached.Store(true)
 	}
@@ -302,7 +301,7 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)
 	}
-	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Again: f.seen > 0, Urgent: f.urgency == item.Demand, Permit: permit}, buf)
+	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Again: f.seen > 0, Urgent: f.urgency == item.Demand || f.turn != nil && f.turn.IsUrgent(), GuessedDir: r.isGuessedDir(f), Permit: permit}, buf)
 }
 
 // count notes a fetch that storage has answered.

@@ -125,7 +125,7 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 		wait = r.lastFetchWait()
 	}
 	if f.failedSince.IsZero() && f.turn != nil {
-		f.failedSince = f.turn.admitted
+		f.failedSince = f.turn.Admitted
 		r.failures.note(f.key, f.failedSince)
 	}
 	if err := r.sleep(wait); err != nil {

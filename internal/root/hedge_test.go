@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/root/queue"
 )
 
 func TestAHedgeIsCountedAndItsReadIsHandedIn(t *testing.T) {
@@ -122,7 +123,7 @@ func TestTheLastFetchOfAFailedGuessIsOfferedToAnotherNode(t *testing.T) {
 		withRoot(t, []item.Key{large}, func(f *fake) {
 			f.root.Spec.Nodes[1].Host = "another"
 			f.lose(chunk, 2)
-			guess := &fetch{key: chunk, urgency: item.Ahead, turn: &turn{admitted: time.Now()}}
+			guess := &fetch{key: chunk, urgency: item.Ahead, turn: &turn{Call: queue.Call{Admitted: time.Now()}}}
 			require.ErrorIs(f, f.root.awaitNextFetch(guess), ErrUnwanted)
 			time.Sleep(pause)
 			var rank sync.WaitGroup

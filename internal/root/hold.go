@@ -82,7 +82,7 @@ func (r *Root) holdForInput() error {
 	machines := len(slices.Compact(slices.Sorted(slices.Values(r.Spec.Hosts()))))
 	ranks := cmp.Or(r.Spec.Ranks, max(len(r.Spec.Nodes), machines*runtime.NumCPU()))
 	all := readers{int64(ranks) * readersPerRank, r.Spec.Patience() * 3 / 5}
-	guess := rate{ops: 1, in: max(r.queue.perOperation(), slowChunk/opsPerRead)}
+	guess := rate{ops: 1, in: max(r.queueFigures().PerOperation, slowChunk/opsPerRead)}
 	if r.Spec.StorageOps > 0 {
 		guess.in = max(guess.in, time.Second/time.Duration(r.Spec.StorageOps))
 	}
@@ -100,15 +100,14 @@ func (r *Root) holdForInput() error {
 	var before rate
 	var began time.Time
 	err := w.holdRanks(func(p progress) bool {
-		unkept, kept := r.queue.keeping()
-		now := r.Scheduler.Now()
+		queue, now := r.queueFigures(), r.Scheduler.Now()
 		// While directories are listed, nothing shows how fast files come.
 		if began.IsZero() || p.files == 0 || listing && p.dirsLeft == 0 && now.Sub(began) > measureFor {
-			before, began = rate{ops: p.ops, bytes: kept}, now
+			before, began = rate{ops: p.ops, bytes: queue.Kept}, now
 		}
 		listing = p.dirsLeft > 0
-		seen := rate{p.ops - before.ops, kept - before.bytes, now.Sub(began)}
-		release, few = all.judge(p, unkept, seen)
+		seen := rate{p.ops - before.ops, queue.Kept - before.bytes, now.Sub(began)}
+		release, few = all.judge(p, queue.Unkept, seen)
 		if release = release || !r.keeps(extent{p.files, p.found}); !release {
 			r.openEarly(p, preloaded+p.bytes())
 			news.update(p, seen, now)

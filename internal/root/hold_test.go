@@ -42,7 +42,7 @@ func TestAJobOfMiddleSizeIsHeldOnlyIfTheFirstStatsWereSlow(t *testing.T) {
 	for stat, held := range map[time.Duration]bool{time.Millisecond: false, 25 * time.Millisecond: true} {
 		withRoot(t, nil, func(f *fake) {
 			f.perOp, f.root.Spec.Ranks, f.root.Spec.Paths = 25*time.Millisecond, 60, []string{"/d"}
-			f.root.queue.timedStat("/", stat, 0)
+			f.root.TimedStat("/", stat, 0)
 			require.NoError(f, f.root.holdForInput())
 			require.Equal(f, held, f.root.isLarge(), "after a stat of %v", stat)
 		})

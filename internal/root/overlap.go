@@ -83,7 +83,7 @@ func (r *Root) beginRead(f *fetch) (end func(), _ error) {
 		return end, nil
 	case f.urgency != item.Demand:
 		return end, ErrUnwanted
-	case f.turn.admitted.Sub(f.turn.joined) > r.overlapWait(): // its rank has no time to queue again
+	case f.turn.Admitted.Sub(f.turn.Joined) > r.overlapWait(): // its rank has no time to queue again
 		return end, nil
 	}
 	return end, ledger.ErrConflict

@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/root/queue"
 )
 
 var page = item.RangeOf(piece.Path, item.ChunkSize, item.MinPiece)
@@ -76,7 +77,7 @@ func TestTheRestOfAChunkIsFetchedAllAtOnce(t *testing.T) {
 func TestARangeThatHasQueuedLongKeepsItsTurn(t *testing.T) {
 	withRoot(t, []item.Key{large, page}, func(f *fake) {
 		for queued, want := range map[time.Duration]error{time.Second: ledger.ErrConflict, 14 * time.Second: nil} {
-			end, err := f.root.beginRead(&fetch{key: piece, urgency: item.Demand, turn: &turn{joined: time.Now().Add(-queued), admitted: time.Now()}})
+			end, err := f.root.beginRead(&fetch{key: piece, urgency: item.Demand, turn: &turn{Call: queue.Call{Joined: time.Now().Add(-queued), Admitted: time.Now()}}})
 			end()
 			assert.Equal(f, want, err, queued)
 		}

@@ -2,6 +2,7 @@ package root
 
 import (
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
@@ -12,7 +13,9 @@ func (r *Root) cache(key item.Key, answer item.Answer) error {
 	if r.checkOf(key) != nil { // few nodes will ask for it, and it costs no fetch
 		return r.Cache.Add(key, answer, r.budget(key), nil)
 	}
-	kept := r.queue.unkeptItem(len(answer.Meta) + len(answer.Body))
+	size := int64(len(answer.Meta) + len(answer.Body))
+	r.changeQueue(func(now time.Time) { r.queue.Sent(size, now) })
+	kept := func() { r.changeQueue(func(now time.Time) { r.queue.Kept(size, now) }) }
 	budget := r.budget(key)
 	answer.Last = budget.Left <= 0 && len(answer.Body) > 0 && key.Kind != item.KindListing
 	err := r.Cache.Add(key, answer, budget, kept)

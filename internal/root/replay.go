@@ -3,7 +3,7 @@ package root
 import "kestrel.example/treecache/internal/item"
 
 const (
-	// replayedAtOnce is how many items of one resource are fetched at a time. Among those there is no order.
+	// replayedAtOnce is how many items of one kind are fetched at a time. Among those there is no order.
 	replayedAtOnce = 32
 	// validationsAhead is by how many runs content is fetched before its validation, without which no node can use it.
 	// If it came much sooner it would go to disk, at the root and at its replicas, and have to be read back.
@@ -13,8 +13,8 @@ const (
 // replay fetches those of keys that no root has, in order, in the time that nodes and validations leave storage idle.
 // Chunks do not wait their turn among the small items: they cost few operations, and take long.
 func (r *Root) replay(p *validator, keys []item.Key) {
-	var lists [resources][]item.Key
-	var earlier *run
+	var lists [2][]item.Key // small items, and chunks
+	var earlier, awaited *run
 	// after has the run that a chunk waits for. A batch waits for one, so that its reads share a stat.
 	after := map[item.Key]*run{}
 	for _, key := range keys {
@@ -24,13 +24,14 @@ func (r *Root) replay(p *validator, keys []item.Key) {
 		if r.mayBeValidated(key) {
 			continue
 		}
-		list := &lists[resourceOf(key)]
-		if n := len(*list); isRange(key) && n%replayedAtOnce == 0 {
-			after[key] = earlier
-		} else if isRange(key) {
-			after[key] = after[(*list)[n-1]]
+		if !isRange(key) {
+			lists[0] = append(lists[0], key)
+			continue
 		}
-		*list = append(*list, key)
+		if len(lists[1])%replayedAtOnce == 0 {
+			awaited = earlier
+		}
+		after[key], lists[1] = awaited, append(lists[1], key)
 	}
 	before := r.fetchedBytes.Load()
 	_ = r.forEach(len(lists), len(lists), func(res int) error { // fails only when the next root takes over

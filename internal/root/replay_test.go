@@ -35,15 +35,3 @@ func TestRememberedContentIsFetchedInBatchesJustBeforeItsValidation(t *testing.T
 		}
 	})
 }
-
-func TestChecksLeaveRoomForContentAndGoByStoragesDistance(t *testing.T) {
-	withRoot(t, nil, func(f *fake) {
-		assert.Equal(f, 1, f.root.checkers())
-		calls := f.root.queue.mount("").calls
-		calls.Min = 200
-		for roundTrip, want := range map[time.Duration]int{0: 150, time.Millisecond / 4: 26, 20 * time.Millisecond: 150} {
-			f.root.Spec.RoundTrip = roundTrip
-			assert.Equal(f, want, f.root.checkers(), roundTrip)
-		}
-	})
-}

@@ -5,11 +5,10 @@
 //
 //	fetch.go    try the ledger, the job's caches, another item that holds it, and then storage
 //	readers.go  leave no slow node behind what the caches keep
-//	lanes.go    let other directories go first
-//	queue.go    wait for a turn at storage (turn.go)
+//	turn.go     wait for a turn at storage, in package queue
 //	overlap.go  let a range that shares its bytes end first
 //	grant.go    read only under the ledger's grant, which is promise 2
-//	rounds.go   wait for looks at the directories above it, where storage needs those
+//	turn.go     wait for looks at the directories above it, where storage needs those
 //	publish.go  log what no later root may answer differently, and cache the answer
 //
 // The other files make up work of the root's own: holding ranks at the start, and
@@ -32,10 +31,10 @@ import (
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/queue"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
-	"kestrel.example/treecache/internal/window"
 )
 
 // Cache is the cache of the node that a Root runs in.
@@ -151,9 +150,8 @@ type Root struct {
 	// ctx lasts as long as the process. Work that must not be cut short runs under it.
 	ctx        context.Context
 	salt       item.Salt
-	queue      *queue
+	queue      driver
 	dirs       *lru.Cache[string, *directory]
-	lanes      lanes
 	locks      locks
 	record     record
 	readers    *slidingWindow
@@ -192,8 +190,8 @@ type Root struct {
 // New returns a Root that works while the ledger leads, until ctx ends.
 func New(ctx context.Context, c Config) *Root {
 	const knownDirs = 8192
-	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c)}
-	r.lanes.dirs = map[string]*window.Queue[*fetch, func()]{}
+	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt()}
+	r.queue.Queue = queue.New(queue.Config{Calls: c.Spec.StorageCalls, Nodes: len(c.Spec.Nodes), RoundTrip: c.Spec.RoundTrip, MaxUnkept: c.MaxUnkept, ArenaSize: c.ArenaSize})
 	r.rangeReads.byChunk = map[item.Key][]*rangeRead{}
 	r.dirs, _ = lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	r.meanRoom.Store(c.CacheSize)
@@ -206,12 +204,12 @@ func (r *Root) id(key item.Key) item.ID { return r.salt.ID(key) }
 // TimedStat is told how long each stat of the shared storage at a mount point took. That shows
 // whether calls queue there, once the wait on this node's own uplink is allowed for.
 func (r *Root) TimedStat(point string, took, uplink time.Duration) {
-	r.queue.timedStat(point, took, uplink)
+	r.changeQueue(func(now time.Time) { r.queue.TimedStat(point, took, uplink, now) })
 }
 
 // Status returns the root's counters, but for those that its Storage keeps.
 func (r *Root) Status() status.Storage {
-	s := status.Storage{Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Prefetched: r.prefetched.Load(), Queued: r.queue.length()}
+	s := status.Storage{Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Prefetched: r.prefetched.Load(), Queued: r.queueFigures().Waiting}
 	if w := r.loading.Load(); w != nil {
 		p := w.progress()
 		s.PreloadFound, s.PreloadDone = p.bytes(), p.done
@@ -223,10 +221,7 @@ func (r *Root) Status() status.Storage {
 }
 
 // Unkept returns how many bytes the root has cached that no replica has confirmed.
-func (r *Root) Unkept() int64 {
-	unkept, _ := r.queue.keeping()
-	return unkept
-}
+func (r *Root) Unkept() int64 { return r.queueFigures().Unkept }
 
 // Order returns an order file of the items that the job has fetched, under any root.
 func (r *Root) Order() []byte { return item.FormatOrder(r.record.keys()) }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/queue"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -27,7 +28,11 @@ type byPaths struct {
 	rounds, waiting, alone atomic.Int64
 }
 
-const byPathsFiles = 3000
+const (
+	byPathsFiles = 3000
+	// gatheringAhead is the longest that an answer waits for its round while storage has room.
+	gatheringAhead = 50 * time.Millisecond
+)
 
 func goByPaths(f *fake, size int64, round func(context.Context) error) *byPaths {
 	s := &byPaths{dataSet: dataSet{f, []int{byPathsFiles}, size}, round: round}
@@ -120,9 +125,9 @@ func TestARankDoesNotWaitForTheRoundOfOtherAnswers(t *testing.T) {
 		f.root.Storage = stalling{s, fileOf(0).Path, stopped}
 		defer close(stopped)
 		go func() { _ = f.Await(f.Context(), fileOf(0), item.Ahead) }()
-		time.Sleep(turnTimeout)
+		time.Sleep(time.Second / 4)
 		go func() { assert.NoError(t, f.root.Fetch(ctx, fileOf(1), item.Idle)) }()
-		time.Sleep(longestGathering[item.Ahead] / 2)
+		time.Sleep(gatheringAhead / 2)
 		require.EqualValues(t, 1, s.waiting.Load())
 
 		hurry()
@@ -130,7 +135,7 @@ func TestARankDoesNotWaitForTheRoundOfOtherAnswers(t *testing.T) {
 		assert.True(t, f.Has(fileOf(1)))
 
 		go func() { assert.NoError(t, f.Await(f.Context(), fileOf(2), item.Idle)) }()
-		time.Sleep(longestGathering[item.Ahead] + 2*gatherTick)
+		time.Sleep(gatheringAhead + 10*time.Millisecond)
 		assert.True(t, f.Has(fileOf(2)), "nor does any answer wait long")
 	})
 }
@@ -154,8 +159,14 @@ func TestAnswersWhoseRoundGivesUpTakeTheirTurnsAgain(t *testing.T) {
 		s := goByPaths(f, 100, func(context.Context) error { return storage.ErrUnchecked })
 		s.fetchAll(item.Ahead)()
 		assert.EqualValues(t, byPathsFiles, s.alone.Load())
-		fs := f.root.queue.mount("")
-		assert.Zero(t, fs.calls.Used()+int64(fs.out.Len())+f.root.queue.unchecked)
+		f.root.changeQueue(func(now time.Time) {
+			q, c := f.root.queue.Queue, &queue.Call{Key: small, Urgency: item.Idle}
+			q.Add(c, now)
+			assert.Len(t, q.Advance(now).Start, 1)
+			assert.True(t, q.Gather(c, storage.Way{}, int(q.MaxUnkept/2), now), "no weight is left behind")
+			assert.Len(t, q.Advance(now).Rounds, 1, "nor any call at storage")
+			q.Leave(c, now)
+		})
 	})
 }
 

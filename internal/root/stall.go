@@ -83,8 +83,7 @@ func (r *Root) resolve(name string) (p string, d *directory, err error) {
 func (r *Root) endIfStalled(hold *event) {
 	patience := r.Spec.Patience()
 	for stalled, before := 0, int64(0); r.sleep(patience) == nil && !hold.hasHappened(); {
-		_, kept := r.queue.keeping()
-		if done := kept + r.Status().PreloadDone; done != before || !r.Ledger.Leading() {
+		if done := r.queueFigures().Kept + r.Status().PreloadDone; done != before || !r.Ledger.Leading() {
 			stalled, before = 0, done
 			continue
 		}

@@ -2,17 +2,21 @@ package root
 
 import (
 	"context"
-	"path"
 	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/queue"
 )
 
 // A later launch checks each remembered name against storage, and tells nodes of a run of names at a time (see
-// package memory). That is nearly all of its operations, so a few tasks go through them in order of use, and
+// package memory). That is nearly all of its operations, so the checks join the queue in order of use, and
 // a name that is unchanged becomes one bit, and no item. See journal/prover.md.
+
+// checksAtOnce is how many checks of each urgency may be under way. That is enough to
+// fill a round, and for the queue to find other directories while one's names take turns.
+const checksAtOnce = 2048
 
 // A validator has the checks of all runs that no earlier root has validated.
 type validator struct {
@@ -21,12 +25,9 @@ type validator struct {
 	checks map[item.Key]*check
 
 	mu sync.Mutex // guards the fields below, and what changes in a run or a check
-	// schedule has the checks that no worker has come to.
-	schedule *schedule[*check]
-	workers  int
-	// hurried has the checks that ranks wait for, and hurrying counts those that are under way.
-	hurried  []*check
-	hurrying int
+	// due has the checks that are to begin with each urgency, and underWay counts those that have.
+	due      [item.Urgencies][]*check
+	underWay [item.Urgencies]int
 }
 
 type run struct {
@@ -37,6 +38,8 @@ type run struct {
 	unchanged uint64
 	left      int
 	ended     event
+	// hurried is set, under the queue's lock, once a rank waits for the run.
+	hurried bool
 }
 
 // A check is one of a run's questions.
@@ -44,18 +47,29 @@ type check struct {
 	run   *run
 	index int
 	taken bool
+	// call is set, under the queue's lock, once it has joined the queue.
+	call *queue.Call
 	// asked is set if it is asked with all urgency, and happens when the answer is validated.
 	asked *event
-	// answered happens when storage has nothing more to do for it but look at the directories above.
-	answered event
 }
 
 func (c *check) key() item.Key { return c.run.Questions[c.index] }
 
+// joined is told when c has joined the queue. c may be nil.
+func (c *check) joined(call *queue.Call, now time.Time) {
+	if c == nil {
+		return
+	}
+	c.call = call
+	if c.run.hurried {
+		call.Hurry(now)
+	}
+}
+
 // newValidator must be called once the memory is open.
 func (r *Root) newValidator() *validator {
-	p := &validator{checks: map[item.Key]*check{}, schedule: newSchedule[*check]()}
-	runs, inTurn := r.Memory.Runs(r.publishedOrder), map[string]bool{}
+	p := &validator{checks: map[item.Key]*check{}}
+	runs := r.Memory.Runs(r.publishedOrder)
 	p.runs = make([]*run, runs.Len())
 	for number := range p.runs {
 		next := &run{Run: runs.Run(number), number: number}
@@ -66,11 +80,7 @@ func (r *Root) newValidator() *validator {
 		for i, key := range next.Questions {
 			next.checks[i] = check{run: next, index: i}
 			p.checks[key] = &next.checks[i]
-			dir := path.Dir(key.Path)
-			if _, known := inTurn[dir]; !known {
-				inTurn[dir] = r.Storage.ValidatesInTurn(dir)
-			}
-			p.schedule.add(&next.checks[i], dir, inTurn[dir])
+			p.due[item.Ahead] = append(p.due[item.Ahead], &next.checks[i])
 		}
 	}
 	return p
@@ -92,74 +102,32 @@ func (r *Root) validate(ctx context.Context) (*validator, error) {
 	p := r.validator.Load()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.hire(p, r.checkers())
+	r.beginChecks(p, item.Ahead)
 	return p, nil
 }
 
-// checkers returns how many checks may be under way. They leave room for content, without which their validations are of no use.
-// More than fill the way to storage would only queue there, and slow each directory's turns.
-func (r *Root) checkers() int {
-	// So many fill near storage from busy cores, and each further one is for so much distance.
-	const near, distance = 24, 125 * time.Microsecond
-	most := (r.queue.widestCalls()*3 + 3) / 4
-	if r.Spec.RoundTrip > 0 {
-		most = min(most, near+int64(r.Spec.RoundTrip/distance))
-	}
-	return int(most)
-}
-
-// hire starts workers, up to so many, while there are checks that one could begin. The caller holds p.mu.
-func (r *Root) hire(p *validator, most int) {
-	for p.schedule.space(most); p.workers < most && r.Ledger.Leading(); p.workers++ {
-		c, line := p.schedule.take()
-		if line == nil {
-			return
+// beginChecks begins those that are due with one urgency, as far as there is room. The caller holds p.mu.
+func (r *Root) beginChecks(p *validator, urgency item.Urgency) {
+	for len(p.due[urgency]) > 0 && p.underWay[urgency] < checksAtOnce && r.Ledger.Leading() {
+		c := p.due[urgency][0]
+		p.due[urgency] = p.due[urgency][1:]
+		if c.taken {
+			continue
 		}
-		r.Scheduler.After(0, func() { r.work(p, c, line) })
+		c.taken = true
+		p.underWay[urgency]++
+		if urgency == item.Demand {
+			c.asked = new(event)
+		}
+		r.Scheduler.After(0, func() { r.check(p, c, urgency) })
 	}
-}
-
-// work begins c, and makes way for whichever check is due next once storage has answered it.
-func (r *Root) work(p *validator, c *check, line *scheduled[*check]) {
-	r.begin(p, c, item.Ahead)
-	most := r.checkers()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.schedule.giveBack(line)
-	p.workers--
-	r.hire(p, most)
-}
-
-// begin starts c, unless another task has, and returns once storage has answered it. It may then still wait for a round.
-func (r *Root) begin(p *validator, c *check, urgency item.Urgency) {
-	p.mu.Lock()
-	taken := c.taken
-	if c.taken = true; !taken && urgency == item.Demand {
-		c.asked = new(event)
-	}
-	p.mu.Unlock()
-	if taken {
-		return
-	}
-	r.Scheduler.After(0, func() {
-		defer c.answered.fire(nil)
-		r.check(p, c, urgency)
-	})
-	_ = r.await(r.ctx, &c.answered)
 }
 
 // check asks storage c's question. After a failure the name counts as changed,
 // so whoever needs it asks for it alone.
 func (r *Root) check(p *validator, c *check, urgency item.Urgency) {
-	f := &fetch{key: c.key(), urgency: urgency}
-	unchanged := false
-	if f.key.Kind == item.KindStat {
-		f.suffices = func(answer item.Answer) bool {
-			unchanged = c.run.Matches(c.index, answer)
-			return unchanged
-		}
-	}
-	needsItem := f.suffices == nil || r.fetch(r.ctx, f) == nil && !unchanged
+	f := &fetch{key: c.key(), urgency: urgency, check: c}
+	needsItem := f.key.Kind != item.KindStat || r.fetch(r.ctx, f) == nil && !f.unchanged
 	if c.asked != nil && needsItem {
 		c.asked.fire(nil)
 	} else if c.asked != nil {
@@ -167,16 +135,18 @@ func (r *Root) check(p *validator, c *check, urgency item.Urgency) {
 	}
 	if needsItem {
 		answer, _ := r.items(urgency).Whole(r.ctx, f.key)
-		unchanged = c.run.Matches(c.index, answer)
+		f.unchanged = c.run.Matches(c.index, answer)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if unchanged {
+	if f.unchanged {
 		c.run.unchanged |= 1 << c.index
 	}
 	if c.run.left--; c.run.left == 0 {
 		c.run.ended.fire(nil)
 	}
+	p.underWay[urgency]--
+	r.beginChecks(p, urgency)
 }
 
 // fetchValidation waits for a run's checks. The validation is logged, so a later root goes on where this one stopped.
@@ -198,32 +168,22 @@ func (r *Root) fetchValidation(ctx context.Context, f *fetch) error {
 	return r.publish(f.key, run.Validation(run.unchanged))
 }
 
-// hurry makes a run's checks out of turn, since a rank waits for them. Of all such, it makes as many at once as
-// storage has room for. Any more would soon pass the window, as if each had a rank of its own.
+// hurry makes a run's checks out of turn, since a rank waits for them.
 func (r *Root) hurry(p *validator, run *run) {
-	p.mu.Lock()
-	for i := range run.checks {
-		if c := &run.checks[i]; !c.taken {
-			p.hurried = append(p.hurried, c)
+	r.changeQueue(func(now time.Time) {
+		run.hurried = true
+		for i := range run.checks {
+			if call := run.checks[i].call; call != nil {
+				call.Hurry(now)
+			}
 		}
-	}
-	p.mu.Unlock()
-	r.hurryOn(p, 0)
-}
-
-// hurryOn is told how many hurried checks have ended, and begins those for which there is room.
-func (r *Root) hurryOn(p *validator, ended int) {
-	most := int(r.queue.widestCalls())
+	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.hurrying -= ended; p.hurrying < most && len(p.hurried) > 0; p.hurrying++ {
-		c := p.hurried[0]
-		p.hurried = p.hurried[1:]
-		r.Scheduler.After(0, func() {
-			r.begin(p, c, item.Demand)
-			r.hurryOn(p, 1)
-		})
+	for i := range run.checks {
+		p.due[item.Demand] = append(p.due[item.Demand], &run.checks[i])
 	}
+	r.beginChecks(p, item.Demand)
 }
 
 // checkOf returns the check that stands for a stat, or nil.
@@ -245,7 +205,7 @@ func (r *Root) questionOf(key item.Key) *check {
 // validatedAnswer returns the answer to a stat, if its check has found it unchanged. It waits for one that is being hurried.
 func (r *Root) validatedAnswer(ctx context.Context, f *fetch) (_ item.Answer, ok bool) {
 	c := r.checkOf(f.key)
-	if c == nil || f.suffices != nil {
+	if c == nil || f.check != nil {
 		return item.Answer{}, false
 	}
 	p := r.validator.Load()

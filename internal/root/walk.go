@@ -188,7 +188,7 @@ func (w *walk) progress() progress {
 
 // advance starts as many fetches as there is room and reason for. The caller holds w.mu.
 func (w *walk) advance() {
-	for w.state.workers < w.root.queue.appetite() && w.root.Ledger.Leading() && w.goesOn(w.state) {
+	for w.state.workers < w.root.queueFigures().Appetite && w.root.Ledger.Leading() && w.goesOn(w.state) {
 		s := w.next()
 		if s.do == nil {
 			return

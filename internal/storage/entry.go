@@ -38,6 +38,9 @@ type EntryRequest struct {
 	Again bool
 	// Urgent spends an operation more if that spares the wait for other names of the directory.
 	Urgent bool
+	// GuessedDir says that Path is listed as a directory, and that no rank may ever name it. The volume
+	// behind it may be down, so an operation more is spent on a lookup that holds up no other.
+	GuessedDir bool
 	// Permit, if set, is called before content or a link's target is read. If it
 	// fails, so does the request.
 	Permit func() error
@@ -211,10 +214,13 @@ func (q *entryCall) find() (*handle, error) {
 		how = revalidate
 	case q.Inline && q.Known.Mode == 0 && q.Listed.Type != unix.DT_DIR:
 	case q.dir == nil:
+	case q.GuessedDir:
+		q.dir.guessing.RLock()
+		defer q.dir.guessing.RUnlock()
 	default:
 		defer q.dir.forcers.Add(-1)
 		if q.dir.forcers.Add(1) <= worthWaitingFor || !q.Urgent || !q.dir.mount.Forcible || q.Listed.Type == unix.DT_DIR {
-			how = revalidate
+			how = revalidate | unlessBlocked
 		}
 	}
 	h, err := q.lookup(q.dir, q.Path, how)
@@ -224,7 +230,7 @@ func (q *entryCall) find() (*handle, error) {
 	}
 	if q.Listed == nil && errors.Is(err, noEntry{unix.ENOENT}) {
 		q.miss, q.delivered = err, true
-	} else if how == revalidate && errors.Is(err, noEntry{unix.ENOENT}) {
+	} else if how&revalidate != 0 && errors.Is(err, noEntry{unix.ENOENT}) {
 		q.absences++
 	} else if errno, ok := errors.AsType[unix.Errno](err); ok && q.Listed == nil && q.table[q.Path] == nil { // a mount point is never a miss
 		q.noteFailedFetch(errno)

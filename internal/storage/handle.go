@@ -27,6 +27,8 @@ type handle struct {
 	// uncached holds names in a directory. See Expect.
 	uncached atomic.Pointer[map[string]bool]
 	forcing  sync.Mutex // is held during a forced lookup in a directory
+	// guessing is held for reading during the lookups of guessed subdirectories. A forced one would wait for them, and all others for it.
+	guessing sync.RWMutex
 	// forcers counts the lookups in a directory that would rather be forced.
 	forcers    atomic.Int32
 	validation groupStat

@@ -30,8 +30,9 @@ func (n noEntry) Error() string { return "lookup: " + n.errno.Error() }
 type lookupFlags uint8
 
 const (
-	asDirectory lookupFlags = 1 << iota // the name must be a directory, and an automount is set off
-	revalidate                          // a client that can be made to asks storage, whatever it remembers
+	asDirectory   lookupFlags = 1 << iota // the name must be a directory, and an automount is set off
+	revalidate                            // a client that can be made to asks storage, whatever it remembers
+	unlessBlocked                         // but not if that would wait for the lookup of a guess
 )
 
 // lookup opens name, which is in dir, or is "/" if dir is nil. It follows no
@@ -50,11 +51,9 @@ func (c *call) lookup(dir *handle, name string, how lookupFlags) (*handle, error
 	if err := c.spend(); err != nil {
 		return nil, err
 	}
-	forced := how&revalidate != 0 && dir != nil && dir.mount.Forcible
-	if forced {
-		if err := c.force(dir, path.Base(name)); err != nil {
-			return nil, c.lookupFailed(dir, name, err)
-		}
+	forced, err := c.force(dir, path.Base(name), how)
+	if err != nil {
+		return nil, c.lookupFailed(dir, name, err)
 	}
 	uncached := dir != nil && dir.wasUncached(path.Base(name))
 	fd, err := c.mounts.openBeneath(at, path.Base(name), name, flags)
@@ -72,15 +71,24 @@ func (c *call) lookup(dir *handle, name string, how lookupFlags) (*handle, error
 	return h, nil
 }
 
-// force is forceLookup, timed as a fresh stat is. The kernel lets one at a time into a
+// force makes a forceLookup if how asks for one, and times it as a fresh stat is. The kernel lets one at a time into a
 // directory, and the wait for that turn says nothing of how busy storage is.
-func (c *call) force(dir *handle, name string) error {
+func (c *call) force(dir *handle, name string, how lookupFlags) (forced bool, _ error) {
+	if how&revalidate == 0 || dir == nil || !dir.mount.Forcible {
+		return false, nil
+	}
 	dir.forcing.Lock()
 	defer dir.forcing.Unlock()
+	if how&unlessBlocked != 0 {
+		if !dir.guessing.TryLock() {
+			return false, nil
+		}
+		defer dir.guessing.Unlock()
+	}
 	if c.config.Timed != nil {
 		defer func(began time.Time) { c.config.Timed(dir.mount.point, time.Since(began)) }(time.Now())
 	}
-	return forceLookup(dir.fd, name)
+	return true, forceLookup(dir.fd, name)
 }
 
 func (c *call) lookupFailed(dir *handle, name string, err error) error {

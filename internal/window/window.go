@@ -58,7 +58,7 @@ func (w *Window) Used() int64 { return w.used }
 func (w *Window) HasRoom(urgent bool, now time.Time) bool {
 	switch {
 	case urgent:
-		return w.used < 2*w.Size()-1 && !w.IsAtMax()
+		return w.used < 2*w.Size()-1 && w.Free() > 0
 	case w.used+w.aside >= max(w.Max*7/8, 1):
 		return false
 	case w.isDraining(now):
@@ -67,8 +67,8 @@ func (w *Window) HasRoom(urgent bool, now time.Time) bool {
 	return w.used < w.Size()
 }
 
-// IsAtMax reports whether no work may begin, however urgent.
-func (w *Window) IsAtMax() bool { return w.used+w.aside >= w.Max }
+// Free returns how much work may begin, however urgent.
+func (w *Window) Free() int64 { return w.Max - w.used - w.aside }
 
 // Abandon takes work out that has not ended, and so says nothing of the rate.
 func (w *Window) Abandon(cost int64) { w.used -= cost }
