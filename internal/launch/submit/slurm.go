@@ -52,7 +52,8 @@ func (slurm) marked(ctx context.Context, command []string, mark string) (*exec.C
 		options[match[1]] = match[2]
 	}
 	switch {
-	case bytes.Contains(out, []byte("--quiet (-Q)")): // the script has that option, so sbatch will show none
+	case bytes.Contains(out, []byte("--quiet (-Q)")) && !slices.ContainsFunc(command, commentOption.MatchString):
+		// The script has that option, so sbatch shows none.
 	case options["test-only"] == "":
 		return nil, fmt.Errorf("nothing was submitted: %s", bytes.TrimSpace(out))
 	case options["clusters"] != os.Getenv("SLURM_CLUSTERS"), strings.Contains(options["clusters"], ","):

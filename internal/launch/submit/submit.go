@@ -71,7 +71,7 @@ func Submit(ctx context.Context, r Request) error {
 	ended := make(chan error, 1)
 	go func() { ended <- command.Wait() }()
 	// With an option such as --wait, the command lasts as long as the job.
-	for {
+	for pause := time.Second; ; pause *= 2 {
 		select {
 		case failure := <-ended:
 			err := noteQueued(context.WithoutCancel(ctx), s, file)
@@ -80,7 +80,7 @@ func Submit(ctx context.Context, r Request) error {
 				return err
 			}
 			return failure
-		case <-time.After(time.Second):
+		case <-time.After(pause):
 			if noteQueued(ctx, s, file) == nil {
 				prune()
 				return <-ended
