@@ -84,6 +84,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 		}
 	}
 	warnOfUnmarkedInput(spec, command)
+	f.adviseArray(spec)
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
 	search.IsScript = func(isShell bool) bool { return f.isScript != nil && f.isScript(isShell) }

@@ -134,3 +134,13 @@ func (f *jobFlags) tell(format string, args ...any) {
 		_ = exec.Command("scontrol", "notify", os.Getenv("SLURM_JOB_ID"), fmt.Sprintf("treecache: "+format, args...)).Run() // or the log has it
 	}
 }
+
+// adviseArray deals with an array's task that has no snapshot. With one machine and no packs it shares nothing with any
+// other, and caching its environment would triple the load on storage. So that is left there. See journal/submit.md.
+func (f *jobFlags) adviseArray(spec *job.Spec) {
+	if os.Getenv("SLURM_ARRAY_TASK_ID")+os.Getenv("PBS_ARRAY_INDEX") == "" || len(spec.Snapshots) > 0 || f.noFind || spec.Lasting {
+		return
+	}
+	f.noFind = !spec.ManyMachines() && f.packsDir == ""
+	notify("each task of an array asks storage for its environment anew. To spare nearly all of that, put `treecache submit --` before sbatch or qsub")
+}

@@ -55,7 +55,8 @@ func (f *finder) placeNamed() {
 			if why := f.whyInPlace(t); why != "" {
 				f.place(t.Real, why)
 			}
-			if !f.isSaved(t) || f.holdsCode(t, f.unmarkedCode()) {
+			// A frozen environment is served wherever one that the launch has found would be.
+			if !slices.Contains(f.spec.FrozenEnvironment, t.Real) && (!f.isSaved(t) || f.holdsCode(t, f.unmarkedCode())) {
 				examined = append(examined, t)
 			}
 		}
