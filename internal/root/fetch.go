@@ -192,9 +192,6 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 
 // deliver checks storage's answer against what the job has had, and caches it.
 func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
-	if answer.Errno == syscall.ESTALE && r.isRuledOut(f) {
-		answer = item.ErrMissing.Answer()
-	}
 	if answer, err = r.sameAsFirst(f, answer); err != nil {
 		return err
 	}
@@ -272,21 +269,28 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 	if !f.base.IsDir() {
 		return &item.Refusal{Errno: syscall.ENOTDIR}
 	}
-	if parent.listed {
-		if parent.names.RulesOut(path.Base(f.key.Path)) {
-			return item.ErrMissing
-		}
-		if row, ok := parent.names.Find(path.Base(f.key.Path)); ok {
-			f.row = &row
-		} else {
-			f.unlisted, f.twin = true, parent.names.InAnyCase(path.Base(f.key.Path))
-		}
+	name := path.Base(f.key.Path)
+	names, known := r.namesFor(f.basePath, parent, name)
+	switch row, found := names.Find(name); {
+	case found:
+		f.row = &row
+	case known && names.RulesOut(name), r.statHasMissed(f.key.Path):
+		return item.ErrMissing
+	case known:
+		f.unlisted, f.twin = true, names.InAnyCase(name)
 	}
 	// Reading a small file along with its attributes saves ranks a round trip. But of
 	// a compiled source Python wants only the attributes, unless it is the job's script.
 	compiled := parent.has(imports.CacheDir) && path.Ext(f.key.Path) == ".py" && !slices.Contains(r.Spec.Pins, f.key.Path)
 	f.inline = f.key.Kind == item.KindEntry && !compiled
 	return nil
+}
+
+// statHasMissed reports whether a request for attributes alone has found that name is missing.
+func (r *Root) statHasMissed(name string) bool {
+	value, _ := r.Ledger.Get(r.id(item.StatOf(name)))
+	answer, _ := decodePublished(value) // which is zero if there is none
+	return answer.Errno == syscall.ENOENT
 }
 
 // read asks storage for f's answer, which for a listing is its last page. The read of an

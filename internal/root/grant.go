@@ -29,9 +29,9 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 	}
 	g := &grant{root: r, fetch: f}
 	switch {
-	case f.key.Kind == item.KindStat, f.key.Kind == item.KindLock:
+	case f.key.Kind == item.KindStat && f.row != nil, f.key.Kind == item.KindLock:
 		return r.read(r.ctx, f, buf, nil) // attributes and locks are no fetch
-	case f.row == nil:
+	case f.row == nil: // it may be a miss
 		if err := g.await(); err != nil {
 			return item.Answer{}, err
 		}
@@ -50,6 +50,8 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 	case refused != nil:
 		return item.Answer{}, refused
 	case errors.Is(err, storage.ErrNothingRead) && !errors.Is(err, storage.ErrUnanswered):
+		r.Ledger.Refund(r.id(f.key))
+	case f.key.Kind == item.KindStat && err == nil && answer.Errno == 0: // it was none
 		r.Ledger.Refund(r.id(f.key))
 	}
 	return answer, err

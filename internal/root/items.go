@@ -3,6 +3,7 @@ package root
 import (
 	"context"
 	"io"
+	"sync"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
@@ -76,6 +77,10 @@ type directory struct {
 	// listed says that names is the directory's whole content in the snapshot.
 	listed bool
 	names  item.Listing
+
+	mu sync.Mutex // guards pages
+	// pages has what is published of its listing, if it is not listed.
+	pages []item.Page
 }
 
 func (d *directory) has(name string) bool {
@@ -93,6 +98,18 @@ func (s items) directory(ctx context.Context, dir string) (*directory, error) {
 	}
 	d := &directory{entry: entry}
 	if entry.IsDir() && !entry.ByName {
+		// All who have waited for the listing go on together, and only one is to decode it.
+		if err := s.root.Cache.Await(ctx, item.ListingOf(dir, 0), s.urgency); err != nil {
+			return nil, err
+		}
+		unlock, err := s.root.lock(ctx, note("names "+dir))
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+		if d, ok := s.root.dirs.Get(dir); ok {
+			return d, nil
+		}
 		d.names, err = item.ReadModestListing(dir, func(key item.Key) (item.Answer, error) { return s.Whole(ctx, key) })
 		if err != nil && !item.IsRefusal(err) {
 			return nil, err

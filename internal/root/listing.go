@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
@@ -33,56 +32,49 @@ func (r *Root) fetchPage(ctx context.Context, f *fetch) error {
 	if value, ok := r.Ledger.Get(r.id(page)); ok {
 		return r.cachePublished(page, value)
 	}
-	if pages := r.published(page.Path); len(pages) > 0 && pages[len(pages)-1].Last {
+	if pages, refusal := r.published(page.Path, nil); refusal != nil || isWhole(pages) {
 		return fmt.Errorf("the snapshot has no such item as %v", page)
 	}
 	f.seen = r.Ledger.Fetches(r.id(f.key))
 	return r.fromStorage(ctx, f)
 }
 
-// published returns the pages of dir that are in the ledger. A refusal is a last page.
-func (r *Root) published(dir string) (pages []item.Page) {
+// published adds the later pages of dir that are in the ledger to pages. It returns a refusal that ends them.
+func (r *Root) published(dir string, pages []item.Page) ([]item.Page, error) {
 	for {
 		key := item.ListingOf(dir, uint32(len(pages)))
 		value, ok := r.Ledger.Get(r.id(key))
 		if !ok {
-			return pages
+			return pages, nil
 		}
 		page, err := item.ReadPage(key, func(item.Key) (item.Answer, error) { return decodePublished(value) })
-		page.Last = page.Last || err != nil
-		pages = append(pages, page)
-	}
-}
-
-// isRuledOut reports whether f is for a name that the published listing of its huge directory lacks. Lookups
-// do not wait for such a listing, but it settles those that a change of the directory has left unvalidated.
-func (r *Root) isRuledOut(f *fetch) bool {
-	if f.basePath == f.key.Path || !storage.IsHuge(f.base) {
-		return false
-	}
-	unlock, err := r.lock(r.ctx, note("names")) // so that only one is decoded at a time
-	if err != nil {
-		return false
-	}
-	defer unlock()
-	if r.huge.dir != f.basePath {
-		names, err := item.ReadListing(f.basePath, func(key item.Key) (item.Answer, error) {
-			if value, ok := r.Ledger.Get(r.id(key)); ok {
-				return decodePublished(value)
-			}
-			return item.Answer{}, ErrUnwanted
-		})
 		if err != nil {
-			return false
+			return pages, err
 		}
-		r.huge = hugeListing{f.basePath, names}
+		pages = append(pages, item.Page{Names: page.Names, Last: page.Last})
 	}
-	return r.huge.names.RulesOut(path.Base(f.key.Path))
 }
 
-type hugeListing struct {
-	dir   string
-	names item.Listing
+func isWhole(pages []item.Page) bool { return len(pages) > 0 && pages[len(pages)-1].Last }
+
+// namesFor returns names of dir, which is d, that show whether it has name in any case. No lookup
+// waits for a huge directory's listing, so known is false unless the pages that are published settle it.
+func (r *Root) namesFor(dir string, d *directory, name string) (names item.Listing, known bool) {
+	if d.listed || !d.entry.ListsAll() {
+		return d.names, d.listed
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.pages, _ = r.published(dir, d.pages) // those before a refusal still hold
+	for _, page := range d.pages {
+		if _, found := page.Names.Index(name); found {
+			return page.Names, true
+		}
+		if page.Names.InAnyCase(name) != "" {
+			names = page.Names
+		}
+	}
+	return names, isWhole(d.pages)
 }
 
 // bookmarkOf is the note of how far the published pages of dir reach.
@@ -96,7 +88,8 @@ func (r *Root) bookmark(dir string) storage.Bookmark {
 
 // readListing lists f's directory, publishes all pages but the last, and returns that.
 func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
-	from, earlier := r.bookmark(f.key.Path), r.published(f.key.Path)
+	from := r.bookmark(f.key.Path)
+	earlier, _ := r.published(f.key.Path, nil) // fetchPage has found no refusal
 	f.page = uint32(len(earlier))
 	// unseen leaves out names that are published, since storage may also repeat one.
 	unseen := func(names item.Dirents) item.Dirents {

@@ -158,8 +158,6 @@ type Root struct {
 	edges      edges
 	failures   failures
 	rangeReads rangeReads
-	// huge is the last that isRuledOut has decoded, under its lock.
-	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
 

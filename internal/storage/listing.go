@@ -20,6 +20,9 @@ const namesPerOp = 128
 // ManyNames is how many make a directory huge whatever its st_size, which some storage does not keep.
 const ManyNames = 1 << 17
 
+// slowNames is how many do if they are slow in coming. Fewer have been held up by an outage, and not by their number.
+const slowNames = 4096
+
 var errManyNames = errors.New("it has too many names")
 
 var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
@@ -38,7 +41,7 @@ type Runs struct {
 	Every time.Duration
 	// From, if set, lets the listing leave out the names before it.
 	From Bookmark
-	// OnlyIfMany puts runs off until there are ManyNames. Emit is then first given none.
+	// OnlyIfMany puts runs off until there are ManyNames, or slowNames have taken twice Every. Emit is then first given none.
 	OnlyIfMany bool
 	// Wanted is as for ListingFor.
 	Wanted []string
@@ -158,7 +161,8 @@ func (l *lister) unchanged(h *handle, st stat) error {
 
 // flush emits the names so far, if it is time to and they can be validated just now.
 func (l *lister) flush(h *handle) error {
-	if l.OnlyIfMany && len(l.names) >= ManyNames {
+	isSlow := l.Every > 0 && len(l.names) >= slowNames && time.Since(l.emitted) >= 2*l.Every
+	if l.OnlyIfMany && (len(l.names) >= ManyNames || isSlow) {
 		l.OnlyIfMany = false
 		if err := l.Emit(nil, Bookmark{}); err != nil {
 			return hopeless{err}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"syscall"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -82,14 +81,19 @@ func (l *listings) get(ctx context.Context, p part) (item.Page, error) {
 	}
 }
 
-// mayBeFile reports whether the decoded listings have a name in dir, as a regular file or with no type.
-func (l *listings) mayBeFile(dir *liveNode, name string) bool {
+// find returns name's row in what is decoded of dir's listing, or else whether that rules it out.
+func (l *listings) find(dir *liveNode, name string) (row item.Name, found, missing bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	missing = dir.entry.ListsAll()
 	for p := (part{dir, modestPages}); ; p.page++ {
 		page, decoded := l.recent.Peek(p)
-		if row, found := page.Names.Find(name); found || !decoded && p.page > allPages {
-			return found && (row.Type == syscall.DT_REG || row.Type == syscall.DT_UNKNOWN)
+		if row, found = page.Names.Find(name); found || !decoded && p.page > allPages {
+			return row, found, false
+		}
+		missing = missing && page.Names.RulesOut(name)
+		if page.Last {
+			return row, false, missing
 		}
 	}
 }

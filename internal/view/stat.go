@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -41,7 +42,7 @@ var ErrLate = errors.New("the item is late")
 // getEntry sets n's attributes.
 func (n *liveNode) getEntry(ctx context.Context) (err error) {
 	t := n.tree
-	if t.unread.tooMuch() && t.listings.mayBeFile(n.parent, n.name) {
+	if t.unread.tooMuch() && n.mayBeFile(n.parent.entry.ListsAll()) {
 		// Names in a directory are validated against its entry, so no stat can stand for that.
 		if n.entry, err = n.stat(ctx); err != nil || !n.entry.IsDir() {
 			n.statOnly = true
@@ -57,6 +58,15 @@ func (n *liveNode) getEntry(ctx context.Context) (err error) {
 	return err
 }
 
+// mayBeFile reports whether n is listed as a regular file or with no type. If no decoded listing has it, it returns otherwise.
+func (n *liveNode) mayBeFile(otherwise bool) bool {
+	row, found, _ := n.tree.listings.find(n.parent, n.name)
+	if !found {
+		return otherwise
+	}
+	return row.Type == syscall.DT_REG || row.Type == syscall.DT_UNKNOWN
+}
+
 func (n *liveNode) stat(ctx context.Context) (item.Entry, error) {
 	answer, err := n.tree.items.Whole(ctx, item.StatOf(n.path()))
 	if err != nil {
@@ -70,7 +80,7 @@ func (n *liveNode) awaitEntryOrStat(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var alone item.Entry
 	var asking sync.WaitGroup
-	if n.tree.listings.mayBeFile(n.parent, n.name) {
+	if n.mayBeFile(false) {
 		asking.Go(func() {
 			if alone, _ = n.stat(ctx); alone.IsFile() { // or else the entry says what is wrong
 				cancel()
