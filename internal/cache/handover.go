@@ -185,7 +185,10 @@ func (n *node) raceForMount(races *mountRaces, point string) {
 	races.addLate(1, n.ledger.SetEligible)
 	defer races.addLate(-1, n.ledger.SetEligible)
 	for anyHasIt := !n.root().Lacks(point); !finished(); {
-		rival := n.findRival(point)
+		began, rival := time.Now(), n.findRival(point)
+		if time.Since(began) >= replyLimit {
+			n.undecided.Store(point, time.Now().Add(3*replyLimit)) // long enough for the next round, and a handover
+		}
 		switch anyHasIt = anyHasIt || rival.node != topology.None; {
 		case !anyHasIt:
 			return // it may be the planner's alone, and would never come
@@ -195,6 +198,12 @@ func (n *node) raceForMount(races *mountRaces, point string) {
 			n.giveWay(rival.node, "its mount of "+point+" fails or hangs")
 		}
 	}
+}
+
+// isUndecided reports whether a stall keeps rivals from showing that key's mount fails on this root alone.
+func (n *node) isUndecided(key item.Key) bool {
+	until, ok := n.undecided.Load(n.root().MountOf(key.Path))
+	return ok && time.Now().Before(until.(time.Time))
 }
 
 // A hedger paces a root's races. One for a read costs a fetch.

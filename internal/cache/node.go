@@ -53,6 +53,8 @@ type node struct {
 	// ticket is for the next hedge that this node reads, or 0.
 	ticket    atomic.Uint64
 	handingIn *semaphore.Weighted
+	// undecided has a time.Time by mount point. See isUndecided.
+	undecided sync.Map
 	// These wake the watches on storage, on the CPU and on the link.
 	fetchBegan, working, delivering chan struct{}
 	complain, trimming              rate.Sometimes

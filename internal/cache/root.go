@@ -46,6 +46,7 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
 		case errors.Is(err, root.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
+		case h.isUndecided(key): // so it is tried again
 		default:
 			fail = &protocol.Fail{Reason: err.Error()}
 		}

@@ -71,7 +71,11 @@ func (s *Spec) Claim(id string) bool {
 	if s.File == "" { // no node of it can be started twice
 		return true
 	}
-	first, err := Note(StartsOf(s.File), s.NoteName("job"), id)
+	note := func(dir string) (string, error) { return Note(dir, s.NoteName("job"), id) }
+	first, err := note(StartsOf(s.File))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		first, err = owned.InHome(note, time.Second) // a root that was silent for much longer would be replaced
+	}
 	if errors.Is(err, fs.ErrExist) {
 		return first == id
 	}

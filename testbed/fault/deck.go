@@ -78,6 +78,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"starved-root":    {0, breakingRoot(record.StarveCache)},
 	"starved-node":    {0, breaking(record.StarveCache)},
 	"storage-lag":     {0, (*play).lagStorage},
+	"fail-in-stall":   {0, (*play).failRootInStall},
 	"dead-link":       {0, (*play).partRootAndHead},
 }}
 

@@ -466,6 +466,24 @@ func outage(kind record.Kind) func(*play) error {
 	}
 }
 
+// failRootInStall has the root's mount fail just as storage begins a stall that is too short to excuse an error.
+func (p *play) failRootInStall() error {
+	root, stall := p.insistOn(p.shape.Load().root), p.event(record.StorageStall)
+	var all errgroup.Group
+	all.Go(func() error { return p.hit(record.MountFail, root) })
+	var undos []rig.Undo
+	for _, m := range p.rig.Machines { // a stall of the server itself would hold up the root's failures too
+		if m != root {
+			undos = append(undos, m.BreakMount(standin.Stall))
+		}
+	}
+	time.Sleep(10 * time.Second)
+	for _, undo := range undos {
+		all.Go(undo)
+	}
+	return errors.Join(p.end(stall, nil), all.Wait())
+}
+
 // lagStorage is an outage of reads that is too short to excuse an error.
 func (p *play) lagStorage() error {
 	p.hold = min(p.hold, 10*time.Second)

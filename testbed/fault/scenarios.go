@@ -29,6 +29,7 @@ func Scenarios() map[string]Job {
 		"bad-root-disk":   held("bad-root-disk", rig.Ext4),
 		"mount-hang":      held("mount-hang", rig.Tmpfs),
 		"mount-fail":      held("mount-fail", rig.Tmpfs),
+		"fail-in-stall":   held("fail-in-stall", rig.Tmpfs),
 		"lossy-root":      givesWay(held("lossy-root", rig.Tmpfs)),
 		"slow-root":       givesWay(held("slow-root", rig.Tmpfs)),
 		"reads-hang":      givesWay(held("reads-hang", rig.Tmpfs)),

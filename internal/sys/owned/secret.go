@@ -39,10 +39,10 @@ func (s Secret) In(dir string) (string, error) {
 }
 
 // AtHome is In for the user's home, where all of their machines can find it.
-func (s Secret) AtHome() (string, error) { return atHome(s.In, UsualPatience) }
+func (s Secret) AtHome() (string, error) { return InHome(s.In, UsualPatience) }
 
 // FindAtHome is AtHome, but makes nothing.
-func (s Secret) FindAtHome(patience time.Duration) (string, error) { return atHome(s.read, patience) }
+func (s Secret) FindAtHome(patience time.Duration) (string, error) { return InHome(s.read, patience) }
 
 // UsualPatience is how long to wait for the home, for a secret that one can do without.
 const UsualPatience = 5 * time.Second
@@ -63,8 +63,8 @@ func (s Secret) read(dir string) (string, error) {
 // SecretsDir is where a home has its secrets.
 const SecretsDir = ".local/state/treecache"
 
-// atHome calls get with the user's SecretsDir, and gives up on a home that has stalled.
-func atHome(get func(dir string) (string, error), patience time.Duration) (string, error) {
+// InHome calls get with the user's SecretsDir, and gives up on a home that has stalled.
+func InHome(get func(dir string) (string, error), patience time.Duration) (string, error) {
 	var word string
 	done := make(chan error, 1)
 	go func() {

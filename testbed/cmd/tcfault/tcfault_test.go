@@ -116,6 +116,7 @@ func TestScenarios(t *testing.T) {
 		"bad-root-disk": `faults: \[bad-disk:`,
 		"mount-hang":    `faults: \[mount-hang:`,
 		"mount-fail":    `faults: \[mount-fail:`,
+		"fail-in-stall": `faults: \[mount-fail:1 storage-stall:1\]`,
 		"slow-root":     `faults: \[slow-link:`,
 		"stall-members": `faults: \[stall-disk:`,
 		"lose-minority": `faults: \[crash:`,
