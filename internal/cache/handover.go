@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -131,9 +130,7 @@ func (n *node) watchStorage() {
 	var h hedger
 	for n.awaitFetch() {
 		time.Sleep(sampleEvery)
-		var keys []item.Key
-		n.do(func() { keys = n.core.Router.Demanded(math.MaxInt) })
-		now := n.mark()
+		keys, now := rootCache{n}.Demanded(), n.mark()
 		demanded = demanded.next(keys, now, func(item.Key) bool { return false })
 		stuck = stuck.next(append(n.root().Stuck(), n.root().PutOff()...), now, func(key item.Key) bool {
 			return slices.ContainsFunc(n.root().MountPoints([]string{key.Path}), h.mounts.isRacing)

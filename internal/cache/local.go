@@ -78,6 +78,11 @@ func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) (e
 			n.callMountProcess(ctx, protocol.OpFinish)
 			return nil, nil
 		})
+	case protocol.OpWave:
+		return call.Answer(l, m, func(context.Context) ([]byte, error) {
+			n.wave()
+			return nil, nil
+		})
 	case protocol.OpPing:
 		return call.Answer(l, m, func(context.Context) ([]byte, error) {
 			n.do(func() {}) // shows that the node is not deadlocked

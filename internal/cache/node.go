@@ -33,6 +33,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -48,6 +49,7 @@ type node struct {
 	// root is made when this node first may need one.
 	root    func() rootRole
 	hasRoot atomic.Bool
+	wave    func() // is awaitOwnWave, for all of the node's ranks together
 	load    *load
 	shared  singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
 	// ticket is for the next hedge that this node reads, or 0.
@@ -133,6 +135,10 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 		go n.load.bequeath(ctx, r.Status)
 		return r
 	})
+	n.wave = sync.OnceFunc(func() { n.awaitOwnWave(local.Dir) })
+	if root.StartsInWaves(spec) {
+		_ = os.Symlink("wait", local.Dir.WaveMark()) // an earlier process may have
+	}
 	memory, err := ledger.Map(local.Ledger)
 	if err != nil {
 		return nil, err

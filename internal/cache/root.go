@@ -151,6 +151,11 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 	return err
 }
 
+func (c rootCache) Demanded() (keys []item.Key) {
+	c.do(func() { keys = c.core.Router.Demanded() })
+	return keys
+}
+
 func (c rootCache) Has(key item.Key) bool { return c.store.Load(c.ctx, c.salt.ID(key)) == nil }
 
 func (c rootCache) Read(key item.Key) (_ item.Answer, ok bool) {

@@ -29,7 +29,7 @@ const (
 	KindListing
 	// KindChunk is one ChunkSize range of a file that is not inline, in Body.
 	KindChunk
-	// KindStart exists once the job's start has come so far. See Open and Start.
+	// KindStart exists once the job's start has come so far. See Open, Start and WaveOf.
 	KindStart
 	// KindPiece is a part of a chunk, in Body. Scattered
 	// reads ask for pieces when whole chunks would not fit the job's caches.
@@ -68,6 +68,9 @@ var (
 	// Start exists once ranks may start. Its answer is empty.
 	Start = Key{Kind: KindStart, Path: "/"}
 )
+
+// WaveOf returns the key that exists once a wave of nodes may start their ranks.
+func WaveOf(number uint32) Key { return Key{KindStart, "/wave", number} }
 
 // EntryOf returns the key of path's attributes.
 func EntryOf(path string) Key { return Key{Kind: KindEntry, Path: path} }

@@ -58,5 +58,8 @@ func (d Dir) Prefix() string {
 // MountHolder holds what ranks need to enter the node.
 func (d Dir) MountHolder() string { return filepath.Join(string(d), "entrance") }
 
+// WaveMark is a symlink that is there while ranks must wait for their node's wave.
+func (d Dir) WaveMark() string { return filepath.Join(d.MountHolder(), "wave") }
+
 // Cache is the file that holds the cached items that have left memory.
 func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }

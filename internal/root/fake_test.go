@@ -119,6 +119,8 @@ func (f *fake) Await(ctx context.Context, key item.Key, u item.Urgency) error {
 	return err
 }
 
+func (f *fake) Demanded() []item.Key { return nil }
+
 func (f *fake) Has(key item.Key) bool { _, ok := f.Read(key); return ok }
 
 func (f *fake) Read(key item.Key) (a answer, ok bool) {

@@ -89,6 +89,8 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 		return r.cachePublished(f.key, value)
 	}
 	switch {
+	case f.key == item.WaveOf(f.key.Index):
+		return r.startWave(ctx, f.key)
 	case f.key.Kind == item.KindStart:
 		return r.start(ctx)
 	case f.key.Kind == item.KindListing: // no node can have a page that the ledger lacks

@@ -77,8 +77,8 @@ func (rs readers) judge(p progress, unkept int64, r rate) (release, few bool) {
 	return few || known && r.gives(ops, resends*(p.bytes()-p.done+unkept), rs.patience), few
 }
 
-// holdForInput returns once ranks can no longer overload storage with named input.
-func (r *Root) holdForInput() error {
+// allReaders returns the job's readers, and a wary guess of storage's rate.
+func (r *Root) allReaders() (readers, rate) {
 	machines := len(slices.Compact(slices.Sorted(slices.Values(r.Spec.Hosts()))))
 	ranks := cmp.Or(r.Spec.Ranks, max(len(r.Spec.Nodes), machines*runtime.NumCPU()))
 	all := readers{int64(ranks) * readersPerRank, r.Spec.Patience() * 3 / 5}
@@ -86,6 +86,12 @@ func (r *Root) holdForInput() error {
 	if r.Spec.StorageOps > 0 {
 		guess.in = max(guess.in, time.Second/time.Duration(r.Spec.StorageOps))
 	}
+	return all, guess
+}
+
+// holdForInput returns once ranks can no longer overload storage with named input.
+func (r *Root) holdForInput() error {
+	all, guess := r.allReaders()
 	// A root that takes over has timed too little to overrule the one before.
 	if all.few(guess, 0) && !r.isLarge() {
 		return nil

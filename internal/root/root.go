@@ -42,6 +42,8 @@ type Cache interface {
 	// Await returns once an item is cached. All who want an item share one effort to
 	// get it, and that is what calls Fetch.
 	Await(context.Context, item.Key, item.Urgency) error
+	// Demanded returns the items that ranks wait for Fetch to bring.
+	Demanded() []item.Key
 	// Has reports whether an item is cached, and Read returns it if so.
 	Has(item.Key) bool
 	Read(item.Key) (_ item.Answer, ok bool)

@@ -60,6 +60,7 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if target, err := os.Readlink(string(dir)); err == nil { // an agent's node may live under a stable name
 		dir = job.Dir(target)
 	}
+	client.AwaitWave(ctx, dir)
 	if dir.Prefix() == job.SitePrefix { // the job's holder sees to the rest
 		return dir, node, nil
 	}

@@ -57,6 +57,7 @@ const (
 	OpOrder        // call, also between nodes: replies with the root's order file
 	OpPing         // call
 	OpFinish       // call: replies once the job's memory is written
+	OpWave         // call: replies once the node's ranks may start
 )
 
 // A Network carries a node's messages. A node asks over the links that it dialled,

@@ -549,10 +549,10 @@ func (r *Router) Busy() bool {
 		slices.ContainsFunc(r.trees, func(s *tree) bool { return s.overtaken != nil })
 }
 
-// Demanded returns some of the items that ranks wait for this node to fetch.
-func (r *Router) Demanded(most int) (keys []item.Key) {
+// Demanded returns the items that ranks wait for this node to fetch.
+func (r *Router) Demanded() (keys []item.Key) {
 	for _, f := range r.flights.All() {
-		if f.stage == atStorage && f.need&protocol.Demand != 0 && len(keys) < most {
+		if f.stage == atStorage && f.need&protocol.Demand != 0 {
 			keys = append(keys, f.key)
 		}
 	}

@@ -116,6 +116,7 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 	return errors.Join(ended, err)
 }
 
+func (c rootCache) Demanded() []item.Key                  { return c.core.Router.Demanded() }
 func (c rootCache) Has(key item.Key) bool                 { return c.cache.InMemory(salt.ID(key)) }
 func (c rootCache) Read(key item.Key) (item.Answer, bool) { return c.answers[salt.ID(key)], c.Has(key) }
 func (c rootCache) Crowded() bool                         { return c.core.Replica.Crowded }

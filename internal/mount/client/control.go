@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"kestrel.example/treecache/internal/cache/call"
@@ -55,6 +56,13 @@ func Ping(ctx context.Context, dir job.Dir) error {
 func Finish(ctx context.Context, dir job.Dir) error {
 	_, err := callNode(ctx, dir, protocol.OpFinish)
 	return err
+}
+
+// AwaitWave returns when the ranks of the node in dir may start. They may if its cache process does not answer.
+func AwaitWave(ctx context.Context, dir job.Dir) {
+	if _, err := os.Lstat(dir.WaveMark()); err == nil {
+		_, _ = callNode(ctx, dir, protocol.OpWave)
+	}
 }
 
 // Status gathers the state of every node through the one in dir.

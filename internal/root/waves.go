@@ -1,0 +1,86 @@
+package root
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/job"
+)
+
+// If the ranks of a large job each want different files of its software, the last can wait longer than a call may.
+// To preload it all would slow down ranks that load the same few files. So nodes start their ranks in waves. The root sees
+// how many items one wave wants at once, and sizes the next by that. If they are in step, the second
+// wave is the rest of the job, and it soon catches up from the caches. See journal/waves.md.
+
+const (
+	// Up to fewRanks always start together.
+	fewRanks = 128
+	// Ranks in step wait for up to inStep items at once: a file, and the directories that it is validated against.
+	inStep = 4
+	// opsPerFile allows for a file's directory.
+	opsPerFile = 2 * entryOps
+	// A wave is watched for watchFor, or until it has wanted nothing more for quietFor.
+	watchFor, quietFor = 2 * time.Second, 200 * time.Millisecond
+)
+
+// StartsInWaves reports whether a job's nodes must ask when their ranks may start.
+func StartsInWaves(spec *job.Spec) bool {
+	isLive := func(dir string) bool { return !spec.Saved(dir) }
+	return max(spec.Ranks, len(spec.Nodes)) > fewRanks && slices.ContainsFunc(spec.Software, isLive)
+}
+
+// A Wave is the nodes from First up to End.
+type Wave struct{ First, End int64 }
+
+// AwaitWave returns a wave, once it may start.
+func AwaitWave(ctx context.Context, cache Cache, number uint32) (Wave, error) {
+	if err := cache.Await(ctx, item.WaveOf(number), item.Demand); err != nil {
+		return Wave{}, err
+	}
+	answer, _ := cache.Read(item.WaveOf(number))
+	r := wire.NewReader(answer.Meta)
+	return Wave{r.Int(), r.Int()}, r.Close()
+}
+
+// startWave makes the item that lets a wave start.
+func (r *Root) startWave(ctx context.Context, key item.Key) error {
+	all, guess := r.allReaders()
+	nodes, files := int64(len(r.Spec.Nodes)), int64(all.patience/guess.in/opsPerFile)
+	first, size := int64(0), nodes
+	if key.Index > 0 {
+		last, err := AwaitWave(ctx, r.Cache, key.Index-1)
+		if err != nil {
+			return err
+		}
+		first = last.End
+		if wanted := r.watchWave(files, all.patience); wanted > inStep {
+			size = (last.End - last.First) * files / wanted
+		}
+	} else if !all.few(guess, 0) && len(r.publishedOrder()) == 0 { // an earlier launch's files cost little
+		size = nodes * files / all.count
+	}
+	end := min(first+max(size, 1), nodes)
+	slog.Info("a wave of nodes may start their ranks", "first", first, "end", end)
+	return r.publish(key, item.Answer{Meta: wire.Writer(nil).Int(first).Int(end)})
+}
+
+// watchWave returns the most items of software that ranks have waited for at once. While they still
+// wait for a good part of the files that storage can give in time, it goes on, up to the limit.
+func (r *Root) watchWave(files int64, limit time.Duration) (most int64) {
+	isNotSoftware := func(key item.Key) bool { return !job.WithinAny(key.Path, r.Spec.Software) }
+	for now, end := time.Duration(0), watchFor; now < end && r.sleep(watchEvery) == nil; now += watchEvery {
+		waiting := int64(len(slices.DeleteFunc(r.Cache.Demanded(), isNotSoftware)))
+		most = max(most, waiting)
+		switch {
+		case waiting > files/8:
+			end = min(now+quietFor, limit)
+		case waiting > 0:
+			end = min(now+quietFor, watchFor)
+		}
+	}
+	return most
+}
