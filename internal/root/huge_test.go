@@ -65,3 +65,14 @@ func TestAStatOfAnUnlistedNameIsAFetchOnlyIfItIsMissing(t *testing.T) {
 		assert.Equal(f, syscall.ENOENT, got.Errno)
 	})
 }
+
+func TestOnlyADirectoryThatNoRankWaitsForIsLookedUpAsAGuess(t *testing.T) {
+	for urgency, want := range map[item.Urgency]bool{item.Demand: false, item.Ahead: true, item.Idle: true} {
+		withRoot(t, []item.Key{large}, func(f *fake) {
+			var latest storage.EntryRequest
+			f.root.Storage = withHugeSub{f, &latest}
+			require.NoError(f, f.Await(f.Context(), item.EntryOf("/d/sub"), urgency))
+			assert.Equal(f, want, latest.GuessedDir)
+		})
+	}
+}

@@ -46,6 +46,8 @@ type quirks struct {
 	hooks hooks
 	// beforeStat, if set, is told of each forced stat before that is answered, and may hold it up.
 	beforeStat atomic.Pointer[func(ino uint64)]
+	// beforeLookup is the same for each lookup.
+	beforeLookup atomic.Pointer[func(name string)]
 	// aroundNextOpen, if set, is left to make the next open of a file.
 	aroundNextOpen atomic.Pointer[func(open func())]
 
@@ -135,6 +137,9 @@ func (q *quirks) distort(a *fuse.Attr) {
 }
 
 func (f quirkyFS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if before := f.beforeLookup.Load(); before != nil {
+		(*before)(name)
+	}
 	if f.hides(name) {
 		return fuse.ENOENT
 	}

@@ -29,6 +29,9 @@ func (s *Server) HoldRead(path string, nth int) *Gate {
 // Reached is closed when the first read is held.
 func (g *Gate) Reached() <-chan struct{} { return g.reached }
 
+// Held returns how many reads have come since the gate began to hold them.
+func (g *Gate) Held() int { return int(max(g.reads.Load()-g.nth+1, 0)) }
+
 // Open lets reads go on for good. Those that were held meet the mode that the server has by then.
 func (g *Gate) Open() { g.open.Do(func() { close(g.opened) }) }
 
