@@ -14,7 +14,6 @@ import (
 	"kestrel.example/treecache/internal/cache/health"
 	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -265,8 +264,8 @@ func (n *node) sendHedge(h *hedger, to rival, key item.Key, waited time.Duration
 		}
 	}
 	slog.Info("another node tries a read that the root is stuck on", "node", to.node, "item", key)
-	reply, outcome := n.call(n.ctx, to.node, protocol.OpHedge, protocol.Hedge{Key: key, Ticket: to.ticket, Granted: granted}.Encode())
-	if theirs, err = protocol.ReadProgress(reply); outcome != call.Done || err != nil {
+	reply, _ := n.callOnce(to.node, protocol.OpHedge, protocol.Hedge{Key: key, Granted: granted}.Encode())
+	if theirs, err = protocol.ReadProgress(reply); err != nil { // as for no reply
 		return protocol.Progress{}
 	}
 	if granted && theirs.Done == 0 {
@@ -275,11 +274,10 @@ func (n *node) sendHedge(h *hedger, to rival, key item.Key, waited time.Duration
 	return theirs
 }
 
-// A rival is a voter whose mount has answered, and its ticket for one hedge.
+// A rival is a voter whose mount has answered, and how long that took.
 type rival struct {
-	node   topology.Node
-	ticket uint64
-	took   time.Duration
+	node topology.Node
+	took time.Duration
 }
 
 // explains reports whether storage is so slow for r too, that one call may take that long with nothing amiss.
@@ -304,11 +302,11 @@ func (n *node) findRival(point string, except ...topology.Node) rival {
 	began, passed := time.Now(), make(chan rival, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			reply, outcome := n.call(ctx, node, protocol.OpCheckup, []byte(point))
+			_, outcome := n.call(ctx, node, protocol.OpCheckup, []byte(point))
 			if outcome != call.Done {
 				node = topology.None
 			}
-			passed <- rival{node, wire.NewReader(reply).Uint(), time.Since(began)}
+			passed <- rival{node, time.Since(began)}
 		}()
 	}
 	for range nodes {

@@ -150,6 +150,7 @@ func (n *node) status() status.Node {
 	s := status.Node{Node: int(n.self), Host: n.spec.Nodes[n.self].Host, Up: true, Root: n.ledger.Leading(), PID: os.Getpid(), Cache: status.Cache{
 		Term: view.Term, Capacity: n.store.Capacity(), Used: used, Messages: n.messages.Load(), ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
 		CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), PeakMemory: usage.Maxrss << 10,
+		RootLinkSeconds: time.Duration(n.linkFull.Load()).Seconds(),
 	}}
 	n.do(func() {
 		s.Cache.FromReplicas, s.Cache.Suspicions, s.Cache.Connections = n.core.Router.Found, n.core.Health.GivenUp, len(n.dialled)

@@ -47,13 +47,11 @@ type node struct {
 	mesh     *mesh.Mesh
 	ledger   *ledger.Ledger
 	// root is made when this node first may need one.
-	root    func() rootRole
-	hasRoot atomic.Bool
-	wave    func() // is awaitOwnWave, for all of the node's ranks together
-	load    *load
-	shared  singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
-	// ticket is for the next hedge that this node reads, or 0.
-	ticket    atomic.Uint64
+	root      func() rootRole
+	hasRoot   atomic.Bool
+	wave      func() // is awaitOwnWave, for all of the node's ranks together
+	load      *load
+	shared    singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
 	handingIn *semaphore.Weighted
 	// undecided has a time.Time by mount point. See isUndecided.
 	undecided sync.Map
@@ -66,6 +64,8 @@ type node struct {
 
 	// These count the messages from peers, and the bytes of items.
 	messages, received, sent atomic.Int64
+	// linkFull is how many nanoseconds peers have waited for this node's link, while it was the only one to read storage.
+	linkFull atomic.Int64
 
 	// pending is the events that soon has yet to run.
 	pending struct {

@@ -3,41 +3,52 @@ package cache
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"kestrel.example/treecache/internal/cache/call"
 	"kestrel.example/treecache/internal/cache/health"
 	"kestrel.example/treecache/internal/cache/protocol"
-	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/cache/transport/link"
 	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/topology"
 )
 
-// This file is all that a node other than the root does at storage.
+// This file has what a node does at storage for a root that is stuck or lost. See root.Root.ServeDelegated for --readers.
 
 // handInsAtOnce keeps a former root's late reads from crowding its other messages out.
 const handInsAtOnce = 2
 
-// serveCheckup gives a ticket if the storage at point answers while the root waits.
-func (n *node) serveCheckup(point string) (call.Outcome, []byte) {
+// serveCheckup succeeds if the storage at point answers while the root waits.
+func (n *node) serveCheckup(point string) call.Outcome {
 	select {
 	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
-		n.ticket.CompareAndSwap(0, rand.Uint64()|1)
-		return call.If(outcome.Err == nil), wire.Writer(nil).Uint(n.ticket.Load())
+		return call.If(outcome.Err == nil)
 	case <-time.After(replyLimit):
-		return call.Refused, nil
+		return call.Refused
 	}
+}
+
+// callOnce is call for a request that carries a grant, which no restart or new link may use a second time.
+func (n *node) callOnce(to topology.Node, op link.Op, request []byte) ([]byte, error) {
+	var reply []byte
+	outcome, err := await(n.ctx, n, func(done func(call.Outcome)) {
+		n.core.Calls.CallOnce(to, op, request, func(o call.Outcome, body []byte) { reply = body; done(o) })
+	})
+	if err != nil || outcome != call.Done {
+		return nil, errors.New("it is lost, or has been restarted")
+	}
+	return reply, nil
 }
 
 // serveHedge replies with no progress if storage has surely served nothing, as when it denies this node too.
 func (n *node) serveHedge(request []byte) (call.Outcome, []byte) {
 	m, err := protocol.ReadHedge(request)
-	if err != nil || m.Ticket == 0 || !n.ticket.CompareAndSwap(m.Ticket, 0) {
+	if err != nil {
 		return call.Refused, nil
 	}
 	late, took, err := n.root().Hedge(n.ctx, m.Key, m.Granted)
-	if errors.Is(err, storage.ErrNothingRead) && !errors.Is(err, storage.ErrUnanswered) {
+	if storage.ServedNothing(err) {
 		return call.Done, protocol.Progress{}.Encode()
 	}
 	progress := protocol.Progress{Done: 1, Took: took}

@@ -44,6 +44,8 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 		}
 		switch {
 		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
+		case errors.Is(err, root.ErrElsewhere):
+			fail = &protocol.Fail{Scope: protocol.AskReplicas}
 		case errors.Is(err, root.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
 		case h.isUndecided(key): // so it is tried again
@@ -84,11 +86,15 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 		case protocol.OpRemember:
 			outcome = h.serveRemember(request)
 		case protocol.OpCheckup:
-			outcome, body = h.serveCheckup(string(request))
+			outcome = h.serveCheckup(string(request))
 		case protocol.OpHedge:
 			outcome, body = h.serveHedge(request)
 		case protocol.OpHandIn:
 			outcome = h.serveHandIn(request)
+		case protocol.OpDelegate:
+			var err error
+			body, err = h.root().ServeDelegated(request)
+			outcome = call.If(err == nil)
 		case protocol.OpSpin:
 			body = h.spin().Encode()
 		}
@@ -208,6 +214,16 @@ func (c rootCache) Crowded() (crowded bool) {
 func (c rootCache) Readings(ctx context.Context) map[int]root.Reading {
 	readings, _ := await(ctx, c.node, c.core.Readings)
 	return readings
+}
+
+func (c rootCache) Reader(key item.Key, chunks uint32, isFit func(int) bool) (_ int, isOther bool) {
+	reader := c.self
+	c.do(func() { reader = c.core.Reader(key, chunks, c.spec.Readers, isFit) })
+	return int(reader), reader != c.self
+}
+
+func (c rootCache) AskReader(node int, request []byte) ([]byte, error) {
+	return c.callOnce(topology.Node(node), protocol.OpDelegate, request)
 }
 
 func (c rootCache) Recover(ctx context.Context, key item.Key, b root.Budget) bool {

@@ -85,6 +85,9 @@ func (n *node) awaitOutdone(speed *linkSpeed) (theirs float64) {
 		if n.ledger.Leading() && isBusy(protocol.Progress{Done: int64(cpuTime() - before), Took: time.Since(began)}, runtime.NumCPU()) {
 			speed.busyAt = time.Now()
 		}
+		if n.ledger.Leading() && n.spec.Readers < 2 && len(t.Waiting) > 0 {
+			n.linkFull.Add(int64(time.Since(began)))
+		}
 		speed.down = max(0.95*speed.down, t.Received)
 		// One that waits may have a full link of its own. The more wait, the less the past counts.
 		if speed.up = max(speed.up*math.Pow(0.95, float64(len(t.Waiting))), t.Sent, leastRate); len(t.Waiting) == 0 || time.Since(speed.busyAt) < busyFor {

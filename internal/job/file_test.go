@@ -18,7 +18,7 @@ func fullSpec(nodes int) *Spec {
 		Key: Key{1, 2, 3}, Instant: time.Unix(1_800_000_000, 7), Pinned: []byte{8}, Memory: Memory{Dirs: []string{"/n"}}, Skew: time.Second, FanOut: 3, MostTrees: 4,
 		Pins: []string{"/a", "/\xff"}, Paths: []string{"/b"}, Hints: []string{"/b", "/a"}, Preloads: []string{"/c"}, Snapshots: []string{"/d"},
 		SavedDirs: []string{"/s"}, Deadline: time.Minute, CacheMemory: 1 << 33,
-		Software: []string{"/sw"}, InPlace: []string{"/e"}, RequiredInPlace: []string{"/e"}, Order: "/f", Imports: []string{"g"}, StorageOps: 5, StorageCalls: 6, MaxFetches: 7, Ranks: 11,
+		Software: []string{"/sw"}, InPlace: []string{"/e"}, RequiredInPlace: []string{"/e"}, Order: "/f", Imports: []string{"g"}, StorageOps: 5, Readers: 12, StorageCalls: 6, MaxFetches: 7, Ranks: 11,
 	}
 	for i := range nodes {
 		s.Nodes = append(s.Nodes, Address{fmt.Sprintf("nid%06d", i), 12345})

@@ -94,6 +94,8 @@ type Spec struct {
 
 	// StorageOps is the most storage operations a second, or 0 for no limit.
 	StorageOps int
+	// Readers is how many nodes read large files from storage, the root among them.
+	Readers int
 	// StorageCalls is the most calls to one file system at one time.
 	StorageCalls int
 	// MaxFetches is how often storage may serve one item in the job.
@@ -107,6 +109,9 @@ type Spec struct {
 
 // Patience returns how long a request may wait for its items, which leaves slack within the Deadline.
 func (s *Spec) Patience() time.Duration { return cmp.Or(s.Deadline, DefaultDeadline) * 5 / 6 }
+
+// MaxReaders keeps the root's connections to a few hundred.
+const MaxReaders = 128
 
 // A Memory says where a job's software is remembered. It is zero if none is.
 type Memory struct {

@@ -27,6 +27,7 @@ import (
 // the directory "/d", and in that a directory "sub", a file "small" and a file "large".
 type fake struct {
 	*testing.T
+	noReaders
 	root    *Root
 	flights singleflight.Group
 

@@ -53,6 +53,9 @@ type fetch struct {
 	page uint32
 	// turn is set once it has joined the queue.
 	turn *turn
+	// delegable says that another node may read it, and read is set once one has.
+	delegable bool
+	read      *delegatedRead
 	// checker, if set, has its answer wait for a round.
 	checker storage.Checker
 	// check is set if it is one of the launch memory's. If that finds its name unchanged, nothing is cached.
@@ -155,6 +158,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if err := r.awaitReaders(ctx, f); err != nil {
 		return err
 	}
+	f.delegable = r.mayDelegate(f)
 	if err := r.awaitTurn(ctx, f); err != nil {
 		return err
 	}
@@ -183,7 +187,10 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 		return err
 	}
 
-	r.count(f, answer)
+	if f.read != nil && answer.Errno == 0 {
+		return r.admit(f)
+	}
+	r.count(f, roomOf(answer))
 	if err = r.deliver(f, answer); !r.Ledger.Leading() {
 		if late := lateRead(f.key, answer); late != nil {
 			return late
@@ -301,6 +308,11 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	if f.checker != nil {
 		ctx = storage.WithChecker(ctx, f.checker)
 	}
+	if f.delegable {
+		if answer, err := r.readElsewhere(f); !errors.Is(err, errGrantUnused) {
+			return answer, err
+		}
+	}
 	switch {
 	case isRange(f.key), f.key.Kind == item.KindLock:
 		return r.Storage.Range(storage.WithTurn(ctx, f.turn), f.key, f.base, buf)
@@ -310,18 +322,23 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Again: f.seen > 0, Urgent: f.urgency == item.Demand || f.turn != nil && f.turn.IsUrgent(), GuessedDir: r.isGuessedDir(f), Permit: permit}, buf)
 }
 
-// count notes a fetch that storage has answered.
-func (r *Root) count(f *fetch, answer item.Answer) {
+// roomOf returns how much of the caches an answer takes.
+func roomOf(answer item.Answer) int {
+	if answer.Hole {
+		return 0
+	}
+	return len(answer.Body)
+}
+
+// count notes a fetch that storage has answered, and which takes so much room.
+func (r *Root) count(f *fetch, size int) {
 	r.fetches.Add(1)
 	if f.urgency != item.Demand {
 		r.prefetched.Add(1)
 	}
-	if answer.Hole {
-		answer.Body = nil // which takes no room
-	}
-	r.fetchedBytes.Add(int64(len(answer.Body)))
-	r.stamp(f.key, len(answer.Body))
-	r.renewEdges(f, len(answer.Body))
+	r.fetchedBytes.Add(int64(size))
+	r.stamp(f.key, size)
+	r.renewEdges(f, size)
 	if f.seen > 0 {
 		r.noteRefetch()
 	} else if !r.isGuessedInput(f) {

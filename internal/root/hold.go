@@ -51,6 +51,8 @@ type readers struct {
 	count int64
 	// patience is the longest that the last of them should wait.
 	patience time.Duration
+	// links is how many nodes read chunks from storage.
+	links int64
 }
 
 // few reports whether all of them may ask at once, each for so many bytes.
@@ -68,6 +70,9 @@ func (rs readers) judge(p progress, unkept int64, r rate) (release, few bool) {
 	if p.sampled() {
 		each = min(p.found/p.files, each)
 	}
+	if each == item.ChunkSize { // the rate is that of all those links, but pieces cross only the root's
+		each *= max(rs.links, 1)
+	}
 	few = p.done > 0 && rs.few(r, each)
 	if few && p.dirsLeft > 0 { // a read may have directories to wait for too, which a burst of files does not show
 		files := p.files + p.filesLeft
@@ -81,7 +86,7 @@ func (rs readers) judge(p progress, unkept int64, r rate) (release, few bool) {
 func (r *Root) allReaders() (readers, rate) {
 	machines := len(slices.Compact(slices.Sorted(slices.Values(r.Spec.Hosts()))))
 	ranks := cmp.Or(r.Spec.Ranks, max(len(r.Spec.Nodes), machines*runtime.NumCPU()))
-	all := readers{int64(ranks) * readersPerRank, r.Spec.Patience() * 3 / 5}
+	all := readers{int64(ranks) * readersPerRank, r.Spec.Patience() * 3 / 5, int64(min(r.Spec.Readers, machines))}
 	guess := rate{ops: 1, in: max(r.queueFigures().PerOperation, slowChunk/opsPerRead)}
 	if r.Spec.StorageOps > 0 {
 		guess.in = max(guess.in, time.Second/time.Duration(r.Spec.StorageOps))

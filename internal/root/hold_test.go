@@ -170,3 +170,11 @@ func TestTheHoldReplacesWhatIsLostWhileItLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestRanksAreFewOnlyIfTheRootsOwnLinkCouldServeThem(t *testing.T) {
+	p, r := progress{files: 100, found: 100 << 30, done: 1 << 30, chunksLeft: 99 << 10}, rate{ops: 2000, bytes: 2000 << 20, in: time.Second}
+	for links, want := range map[int64]bool{1: true, 16: false} {
+		_, few := readers{count: 8000, patience: 15 * time.Second, links: links}.judge(p, 0, r)
+		require.Equal(t, want, few)
+	}
+}

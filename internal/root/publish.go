@@ -13,9 +13,7 @@ func (r *Root) cache(key item.Key, answer item.Answer) error {
 	if r.checkOf(key) != nil { // few nodes will ask for it, and it costs no fetch
 		return r.Cache.Add(key, answer, r.budget(key), nil)
 	}
-	size := int64(len(answer.Meta) + len(answer.Body))
-	r.changeQueue(func(now time.Time) { r.queue.Sent(size, now) })
-	kept := func() { r.changeQueue(func(now time.Time) { r.queue.Kept(size, now) }) }
+	kept := r.sent(len(answer.Meta) + len(answer.Body))
 	budget := r.budget(key)
 	answer.Last = budget.Left <= 0 && len(answer.Body) > 0 && key.Kind != item.KindListing
 	err := r.Cache.Add(key, answer, budget, kept)
@@ -23,6 +21,12 @@ func (r *Root) cache(key item.Key, answer item.Answer) error {
 		kept()
 	}
 	return err
+}
+
+// sent counts so many bytes as on their way to replicas, until kept is called.
+func (r *Root) sent(bytes int) (kept func()) {
+	r.changeQueue(func(now time.Time) { r.queue.Sent(int64(bytes), now) })
+	return func() { r.changeQueue(func(now time.Time) { r.queue.Kept(int64(bytes), now) }) }
 }
 
 // belongsInLedger reports whether an answer is logged. All but content is, since a later

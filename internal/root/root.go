@@ -8,6 +8,7 @@
 //	turn.go     wait for a turn at storage, in package queue
 //	overlap.go  let a range that shares its bytes end first
 //	grant.go    read only under the ledger's grant, which is promise 2
+//	delegate.go with --readers, have another node read it
 //	turn.go     wait for looks at the directories above it, where storage needs those
 //	publish.go  log what no later root may answer differently, and cache the answer
 //
@@ -69,6 +70,10 @@ type Peers interface {
 	Crowded() bool
 	// Readings returns one for each node that answers.
 	Readings(context.Context) map[int]Reading
+	// Reader returns the node that is to read a chunk of a file that has so many. It passes over those that are not fit.
+	Reader(_ item.Key, chunks uint32, isFit func(node int) bool) (node int, isOther bool)
+	// AskReader returns the reply of ServeDelegated. The request reaches one process of the node at most, and only once.
+	AskReader(node int, request []byte) ([]byte, error)
 }
 
 // A Reading is a node's answer to a survey.
@@ -87,6 +92,8 @@ type Budget struct {
 	Early bool
 	// Walked says that a walk has fetched it, so that no node is likely to ask for it at once.
 	Walked bool
+	// Delegated says that this node has read it for the root.
+	Delegated bool
 }
 
 // Ledger is the job's replicated log, as package ledger describes it.
@@ -110,6 +117,10 @@ type Storage interface {
 	Entry(_ context.Context, _ storage.EntryRequest, buf []byte) (item.Answer, error)
 	Range(_ context.Context, _ item.Key, file item.Entry, buf []byte) (item.Answer, error)
 	ListingInRuns(_ context.Context, path string, dir item.Entry, _ storage.Runs) (item.Dirents, error)
+	MaySplit(path string) bool
+	ReadUnvalidated(_ context.Context, _ item.Key, file item.Entry, buf []byte) (_ item.Answer, operations int, _ error)
+	Validate(_ context.Context, _ item.Key, file item.Entry) (item.Answer, error)
+	Allow(_ context.Context, operations int) error
 	Probe(_ context.Context, path string, known item.Entry) error
 	Spent(item.Key) int
 	ValidatesInTurn(dir string) bool
@@ -150,16 +161,17 @@ type Config struct {
 type Root struct {
 	Config
 	// ctx lasts as long as the process. Work that must not be cut short runs under it.
-	ctx        context.Context
-	salt       item.Salt
-	queue      driver
-	dirs       *lru.Cache[string, *directory]
-	locks      locks
-	record     record
-	readers    *slidingWindow
-	edges      edges
-	failures   failures
-	rangeReads rangeReads
+	ctx         context.Context
+	salt        item.Salt
+	queue       driver
+	dirs        *lru.Cache[string, *directory]
+	locks       locks
+	record      record
+	readers     *slidingWindow
+	edges       edges
+	failures    failures
+	rangeReads  rangeReads
+	delegations delegations
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
 

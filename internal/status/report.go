@@ -7,6 +7,7 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -71,7 +72,16 @@ func (s Summary) advice(launch Launch) (lines []string) {
 	if r.Uncompiled > 0 {
 		lines = append(lines, "run python -m compileall on the cached software once, so that ranks need not each compile it")
 	}
+	if s.rootLinkWasLimit() {
+		lines = append(lines, fmt.Sprintf("input waited %.0f s for the root node's link: add --readers %d, so that several nodes read storage", s.Caches.RootLinkSeconds, min(s.Nodes, 16)))
+	}
 	return lines
+}
+
+// rootLinkWasLimit reports whether --readers would help. It does only with large files, of which nodes read different parts.
+func (s Summary) rootLinkWasLimit() bool {
+	inShards, inChunks := 2*s.Ranks.ReadBytes < s.Storage.Bytes*int64(s.Nodes), s.Storage.Bytes > s.Storage.Fetches*item.ChunkSize/2
+	return s.Caches.RootLinkSeconds >= quickSeconds && inShards && inChunks
 }
 
 // adviceOn says how to cache a tree that ranks read straight from storage.

@@ -23,3 +23,14 @@ func TestRefusedWritesBringAdviceForShufflesAndIndexes(t *testing.T) {
 	assert.Contains(t, advice, "datasets.disable_caching()")
 	assert.Contains(t, advice, "--in-place")
 }
+
+func TestReadersAreAdvisedOnlyForShardsThatWaitedForTheRootsLink(t *testing.T) {
+	advice := func(seconds float64, read, fetches int64) string {
+		s := Summary{Nodes: 8, Ranks: Mount{Opened: 1, ReadBytes: read}, Caches: Cache{RootLinkSeconds: seconds}, Storage: Storage{Bytes: 2 << 30, Fetches: fetches}}
+		return NewReport(s, nil, Launch{}).Advice
+	}
+	assert.Contains(t, advice(17, 2<<30, 2100), "--readers 8")
+	assert.Empty(t, advice(2, 2<<30, 2100))
+	assert.Empty(t, advice(17, 16<<30, 2100), "every node's link had to carry all of it")
+	assert.Empty(t, advice(17, 2<<30, 21_000), "the root reads small files in any case")
+}

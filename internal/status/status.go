@@ -22,7 +22,7 @@ type Node struct {
 
 	Cache Cache `json:"cache,omitzero"`
 	Mount Mount `json:"front,omitzero"`
-	// Storage is set on nodes that are or were the root.
+	// Storage is set on nodes that are or were the root, or have read for it.
 	Storage Storage `json:"storage,omitzero"`
 }
 
@@ -40,6 +40,8 @@ type Cache struct {
 	Suspicions    int64   `json:"peers_given_up_on"`
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	PeakMemory    int64   `json:"peak_memory_bytes" sum:"highest"`
+	// RootLinkSeconds is how long other nodes have waited for this one's link, while it alone read storage.
+	RootLinkSeconds float64 `json:"root_link_seconds"`
 }
 
 // Mount counts what a node's ranks asked for, past the kernel's own caches.

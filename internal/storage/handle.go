@@ -33,6 +33,8 @@ type handle struct {
 	forcers    atomic.Int32
 	validation groupStat
 	witness    atomic.Pointer[witness] // of a directory; see leadsElsewhere
+	// matches says that storage has shown it to be the snapshot's version. See matchOnce.
+	matches atomic.Bool
 	// stretch is the hole or the data that a read of a sparse file has met last.
 	stretch atomic.Pointer[stretch]
 	// mappingsStamp says that a file was seen with no mapping for writing, and that any later one stamps its first store.

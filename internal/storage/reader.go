@@ -28,6 +28,11 @@ var ErrNothingRead = errors.New("nothing was read")
 // ErrUnanswered is wrapped by the failure of a request for content, names or a miss. Storage may have served it, and its reply been lost.
 var ErrUnanswered = errors.New("storage may have sent it")
 
+// ServedNothing reports whether a failure surely need not count as a fetch.
+func ServedNothing(err error) bool {
+	return errors.Is(err, ErrNothingRead) && !errors.Is(err, ErrUnanswered)
+}
+
 // ErrUnvalidated is wrapped by a passing failure for which storage delivered something, and then
 // showed that it had, or may have, lost track of the path. Another fetch may succeed at once.
 var ErrUnvalidated = errors.New("what it gave could not be proved")

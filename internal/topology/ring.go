@@ -22,12 +22,14 @@ func (t *Topology) Replicas(id item.ID) []Node {
 	return append(t.walkRing(first, near), t.walkRing(first+max(size/2, near), min(farReplicas, size-near))...)
 }
 
-// firstReplica returns a position on the ring. A file's chunks go round it in laps, so
-// every node keeps an equal share. Each lap starts somewhere else, or ranks whose shards
-// are a whole number of laps apart would all turn to one replica at once.
-func (t *Topology) firstReplica(id item.ID) int {
+// firstReplica returns a position on the ring.
+func (t *Topology) firstReplica(id item.ID) int { return inLaps(id.Place(), len(t.ring)) }
+
+// inLaps deals a file's chunks out to so many nodes, in laps, so that each gets an equal share. Each lap starts
+// somewhere else, or ranks whose shards are a whole number of laps apart would all turn to one node at once.
+func inLaps(chunk uint32, nodes int) int {
 	const golden = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio, as in Fibonacci hashing
-	size, place := uint64(len(t.ring)), uint64(id.Place())
+	size, place := uint64(nodes), uint64(chunk)
 	start, _ := bits.Mul64(place/size*golden, size)
 	return int((start + place) % size)
 }
@@ -49,9 +51,9 @@ const chunksPerOpen = 16
 func (t *Topology) Reader(root Node, readers int, chunk item.Key, chunks uint32, skip int) Node {
 	size, first, id := len(t.ring), int(t.places[root].ring), t.ID(chunk)
 	readers = min(readers, size)
-	sharing := min(max(chunks/chunksPerOpen, 1), uint32(readers))
-	turn := int(id.Place()-chunk.Index) + int(chunk.Index%sharing)
-	if int(sharing) == size {
+	sharing := min(max(int(chunks/chunksPerOpen), 1), readers)
+	turn := int(id.Place()-chunk.Index) + inLaps(chunk.Index, sharing)
+	if sharing == size {
 		turn = t.firstReplica(id) + size - first
 	}
 	return t.ring[(first+(turn+skip)%readers)%size]

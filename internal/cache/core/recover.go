@@ -14,7 +14,14 @@ import (
 
 // TermsOf returns how an item with such a budget is to be kept.
 func TermsOf(b root.Budget) replica.Terms {
-	return replica.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked}
+	terms := replica.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked}
+	switch { // a replica must not wait for its own request to the root, which waits for the replica
+	case b.Delegated && b.Walked:
+		terms.Bypass = protocol.Keeping
+	case b.Delegated:
+		terms.Bypass = protocol.Ahead
+	}
+	return terms
 }
 
 // Fetched hands an item that the root has just cached to those who wait for it, and to its replicas. It then calls kept.

@@ -40,8 +40,8 @@ const (
 	OpOffer    // Offer: succeeds once that copy and those after it are taken; replies with Placed
 	OpHolds    // ID: succeeds if the item is kept
 	OpSurvey   // an ID, an Op for each node, or nothing: replies with the answers of a whole subtree
-	OpCheckup  // a mount point: succeeds if the storage there answers; replies with a ticket
-	OpHedge    // Hedge: replies with the Progress of its read
+	OpCheckup  // a mount point: succeeds if the storage there answers
+	OpHedge    // Hedge: replies with the Progress of its read, and is never repeated
 	OpHandIn   // HandIn: succeeds if the root then has the item
 	OpDelegate // a request of root.Root.ServeDelegated, which is never repeated
 	OpSpin     // replies with the Progress of a thread that spins

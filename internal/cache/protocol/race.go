@@ -10,19 +10,17 @@ import (
 // Hedge has a node read an item that the root is stuck on.
 type Hedge struct {
 	Key item.Key
-	// Ticket is from the node's reply to an OpCheckup. It is good once, so a call that is repeated reads nothing.
-	Ticket uint64
 	// Granted says that the ledger has counted the fetch.
 	Granted bool
 }
 
 // Encode returns m as a body.
-func (m Hedge) Encode() []byte { return m.Key.Append(nil).Uint(m.Ticket).Bool(m.Granted) }
+func (m Hedge) Encode() []byte { return m.Key.Append(nil).Bool(m.Granted) }
 
 // ReadHedge decodes a body.
 func ReadHedge(body []byte) (Hedge, error) {
 	r := wire.NewReader(body)
-	return Hedge{item.ReadKey(r), r.Uint(), r.Bool()}, r.Close()
+	return Hedge{item.ReadKey(r), r.Bool()}, r.Close()
 }
 
 // Progress is how much a node got done in some time: bytes from storage, or nanoseconds of CPU.

@@ -70,6 +70,8 @@ func (n *node) Fetch(key item.Key, urgency item.Urgency) {
 		var fail *protocol.Fail
 		switch err := r.Fetch(ctx, key, urgency); {
 		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
+		case errors.Is(err, root.ErrElsewhere):
+			fail = &protocol.Fail{Scope: protocol.AskReplicas}
 		case errors.Is(err, root.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
 		default:
@@ -89,7 +91,11 @@ func (n *node) Interrupt(id item.ID) {
 	}
 }
 
-func (n *node) Serve(op link.Op, _ []byte, reply call.Reply) {
+func (n *node) Serve(op link.Op, request []byte, reply call.Reply) {
+	if op == protocol.OpDelegate {
+		n.serveDelegated(request, reply)
+		return
+	}
 	body := []byte{1}
 	if op == protocol.OpLatest {
 		body = protocol.EncodeIDs(n.latestReads())
@@ -123,6 +129,9 @@ func (c rootCache) Crowded() bool                         { return c.core.Replic
 
 func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept func()) error {
 	id := salt.ID(key)
+	if b.Delegated && c.unvalidated[key] {
+		c.Fatalf("%v is cached before the root has validated it", key)
+	}
 	c.answers[id] = answer
 	if c.sizes[id] == 0 {
 		c.sizes[id] = 1 + len(answer.Meta) + len(answer.Body)

@@ -27,12 +27,14 @@ type fileServer struct {
 	// fetches counts what it has served of each item, and operations all of its calls.
 	fetches    map[item.ID]int
 	operations int
+	// unvalidated has the chunks that readers have read since the root last validated them.
+	unvalidated map[item.Key]bool
 	// storageFree is when it can start another.
 	storageFree time.Duration
 }
 
 func newFileServer() fileServer {
-	return fileServer{entries: map[string]item.Entry{"/": {Mode: syscall.S_IFDIR}}, names: map[string]item.Listing{}, fetches: map[item.ID]int{}}
+	return fileServer{entries: map[string]item.Entry{"/": {Mode: syscall.S_IFDIR}}, names: map[string]item.Listing{}, fetches: map[item.ID]int{}, unvalidated: map[item.Key]bool{}}
 }
 
 // create puts a file or directory on storage, with its ancestors. A directory that the

@@ -171,6 +171,8 @@ type node struct {
 	wakeUps, taken, given int64
 	// packets counts those that it has sent or been sent.
 	packets int
+	// mount is the state of its client of storage, when it reads for the root.
+	mount mountState
 }
 
 // A process is one run of a node's cache process.

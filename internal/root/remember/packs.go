@@ -28,6 +28,12 @@ func (r *Reader) keptOrRead(ctx context.Context, key item.Key, file item.Entry, 
 	return answer, err
 }
 
+// MaySplit is storage.Reader's. What goes into the memory or the packs, or comes from there, needs this node's own read.
+func (r *Reader) MaySplit(name string) bool {
+	inPacks := r.spec.Memory.Packs != "" && r.isImage(name)
+	return !inPacks && !r.inMemory(name) && !r.inSoftware(name) && r.Reader.MaySplit(name)
+}
+
 // isImage leaves data sets out, since one would push all software out.
 func (r *Reader) isImage(name string) bool {
 	return r.inMemory(name) || slices.Contains(r.spec.Snapshots, name) && !r.spec.SavesInput(name)

@@ -47,7 +47,7 @@ type Default struct {
 }
 
 // DefaultFlags are those that can have a Default.
-var DefaultFlags = strings.Fields("deadline storage-ops storage-calls max-fetches cache-size cache-memory clock-skew interface tmp-dir packs-dir packs-size start-timeout remote-shell")
+var DefaultFlags = strings.Fields("deadline storage-ops storage-calls readers max-fetches cache-size cache-memory clock-skew interface tmp-dir packs-dir packs-size start-timeout remote-shell")
 
 // Serves reports whether a clean, absolute path is one of the mounts or lies below one.
 func (c Config) Serves(name string) bool {
