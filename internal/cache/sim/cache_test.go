@@ -27,6 +27,8 @@ type cached struct {
 	reprieves int
 	// stuck says that it is on a disk that has stalled.
 	stuck bool
+	// read counts the bytes of a chunk that a kernel here has had, or that were cut from it.
+	read int
 }
 
 func newCache(n *node) *cache {
@@ -81,7 +83,6 @@ func (c *cache) stall(stalled bool) {
 
 func (c *cache) Lists(id item.ID) bool    { return c.copies[id] != nil }
 func (c *cache) InMemory(id item.ID) bool { return c.Lists(id) && !c.copies[id].stuck }
-func (c *cache) Unfinished(item.ID) bool  { return false }
 func (c *cache) DiskIsBusy() bool         { return false }
 func (c *cache) NoteCrowdedJob()          { c.crowded = true }
 func (c *cache) Pass(item.ID)             {}
@@ -90,6 +91,12 @@ func (c *cache) Room() int64              { return c.size }
 func (c *cache) Keepable() int64          { return c.size / 4 * 3 }
 func (c *cache) Footprint(size int) int64 { return int64(size) }
 func (c *cache) Release(id item.ID)       { c.setClass(id, store.Transit) }
+
+func (c *cache) noteRead(chunk item.Key, bytes int) { c.copies[salt.ID(chunk)].read += bytes }
+
+func (c *cache) Unfinished(id item.ID) bool {
+	return c.Lists(id) && 0 < c.copies[id].read && c.copies[id].read < item.ChunkSize
+}
 
 func (c *cache) Owe(id item.ID, owed bool) {
 	if e := c.copies[id]; e != nil && owed {
@@ -112,6 +119,7 @@ func (c *cache) Cut(slice item.Key, done func(bool)) {
 	c.node.later(0, func() {
 		ok := c.InMemory(salt.ID(slice.Chunk()))
 		if ok {
+			c.noteRead(slice.Chunk(), c.node.sizes[salt.ID(slice)])
 			c.put(salt.ID(slice))
 		}
 		done(ok)

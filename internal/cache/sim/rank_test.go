@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -42,6 +43,8 @@ type rank struct {
 	then func()
 	// more, if set, is asked for further items first.
 	more func() []item.Key
+	// turnedDown says that a guess has failed, which is no error.
+	turnedDown bool
 }
 
 // files returns new items of one size.
@@ -160,7 +163,9 @@ func (r *rank) end(failure string) {
 	default:
 		r.slowest = max(r.slowest, r.now-r.since)
 	}
-	if failure != "" {
+	if strings.Contains(failure, item.ErrCostlyGuess.Error()) {
+		r.turnedDown, r.keys = true, r.keys[:r.at+1]
+	} else if failure != "" {
 		r.errors = append(r.errors, fmt.Sprintf("at %v, node %d, %v: %s", r.now, r.self, r.keys[r.at], failure))
 	}
 	r.at++
