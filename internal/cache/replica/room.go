@@ -22,6 +22,7 @@ const (
 	spareVital
 	lateVital // it came when those of the next rank had their share of the room
 	soleVital
+	unread // ranks have yet to read some of it
 	rankCount
 )
 
@@ -171,6 +172,9 @@ func (r *room) remove(id item.ID) *kept {
 
 // giveUp leaves a copy to be evicted like any that passes through.
 func (r *room) giveUp(id item.ID) {
+	if c := r.copies[id]; c != nil && c.rank == unread {
+		return
+	}
 	r.remove(id)
 	r.cache.Release(id)
 }
@@ -210,7 +214,7 @@ func (r *room) reserve(o protocol.Offer) bool {
 			return true
 		}
 		c.after, c.stake, o.InUse = o.Holder, o.Stake, o.InUse || c.rank == soleInUse
-		if rank := rankOf(o); rank != c.rank {
+		if rank := rankOf(o); rank != c.rank && c.rank != unread {
 			r.put(c, rank)
 		}
 		return true

@@ -42,7 +42,9 @@ type setup struct {
 	bloated bool
 	// oneLog saves the memory of a large job that has no faults: see sharedLog.
 	oneLog bool
-	seed   uint64
+	// outgrown says that the launch knows that the input does not fit.
+	outgrown bool
+	seed     uint64
 }
 
 // A world is a job and all around it.
