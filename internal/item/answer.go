@@ -41,9 +41,6 @@ var ErrMissing = &Refusal{Errno: syscall.ENOENT}
 // ErrCostlyGuess is the failure of a KindGuess item. The kernel then asks for each page that it needs.
 var ErrCostlyGuess = errors.New("the kernel's read-ahead is not worth another fetch from storage")
 
-// ErrNoRoom is the failure of a slice whose chunk would push out unread bytes. Its reader then asks for a piece.
-var ErrNoRoom = errors.New("the chunk's home has no room for it")
-
 // ErrSpent is in the failure of an item that has no fetch left.
 var ErrSpent = errors.New("no node has it any more")
 

@@ -56,9 +56,6 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	if err != nil {
 		return err
 	}
-	if hold.Outgrows {
-		items.NoteCrowded()
-	}
 	helper, err := warm.NewHelper(local.Prefix())
 	if err != nil {
 		return err
@@ -119,7 +116,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	ahead := plan.New(ctx, root, planning)
 	options := fuse.Options{
 		Dir: local.Prefix(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(), Clock: &items.Clock,
-		Supervision: supervision, Follower: cores.Follower{MayPoll: ownCores > 2}, FewCores: ownCores <= 4, NoReadAhead: hold.Outgrows,
+		Supervision: supervision, Follower: cores.Follower{MayPoll: ownCores > 2}, FewCores: ownCores <= 4,
 		Counters: &report.counters, IsWarmer: helper.Has, LookUp: helper.LookUp,
 	}
 	if !spec.Guest && !job.HasCPUQuota(os.DirFS("/")) {

@@ -86,7 +86,6 @@ func (r *Root) warnOfPasses(input extent) {
 	if r.keeps(input) {
 		return
 	}
-	r.outgrows.Store(true)
 	r.toldPasses.Do(func() {
 		size, kept, cure := humanize.IBytes(uint64(input.bytes)), humanize.IBytes(uint64(r.keepable())), "raise --cache-size"
 		if input.bytes <= r.keepable() {

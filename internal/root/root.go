@@ -182,8 +182,6 @@ type Root struct {
 	silence atomic.Pointer[silence]
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
-	// outgrows is set once the named input is known not to fit.
-	outgrows atomic.Bool
 	// toldPasses is done once they have been told how often they can read their input.
 	toldPasses sync.Once
 	// hold is the latest attempt to get ready for ranks. It is replaced under beginning.

@@ -28,7 +28,7 @@ func (r *Root) start(ctx context.Context) error {
 	if answer.Errno != 0 {
 		return r.open(func() item.Answer { return answer })
 	}
-	err = r.open(func() item.Answer { return item.Opening{Earlier: r.earlier(), Outgrows: r.outgrows.Load()}.Answer() })
+	err = r.open(func() item.Answer { return item.Opening{Earlier: r.earlier()}.Answer() })
 	r.Lead()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -148,17 +149,11 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		thread, _ := ctx.Value(ThreadKey{}).(uint32)
 		kind = n.tree.ahead.Note(LargeFile{path, n.entry.Size, n.streamed}, Read{off, int64(len(p)), thread})
 	}
-	return readItems(ctx, items, item.Cover(kind, path, off, end), p, off)
-}
-
-// readItem takes a piece from storage in place of a slice whose chunk has no room.
-func readItem(ctx context.Context, items Items, key item.Key, p []byte, off int) error {
-	err := items.ReadAt(ctx, key, p, off)
-	if errors.Is(err, item.ErrNoRoom) {
-		key.Kind = item.KindPiece
-		return items.ReadAt(ctx, key, p, off)
+	keys := item.Cover(kind, path, off, end)
+	if kind == item.KindPiece {
+		keys = slices.Values(piecesFor(ctx, LargeFile{Path: path, Size: n.entry.Size}, off, end))
 	}
-	return err
+	return readItems(ctx, items, keys, p, off)
 }
 
 // readItems fills p from the items that cover it, side by side.
@@ -169,9 +164,9 @@ func readItems(ctx context.Context, items Items, keys iter.Seq[item.Key], p []by
 		start, length := key.Range()
 		part, skip := p[max(start-off, 0):min(start+length, end)-off], int(max(off-start, 0))
 		if start+length < end {
-			reads.Go(func() error { return readItem(ctx, items, key, part, skip) })
+			reads.Go(func() error { return items.ReadAt(ctx, key, part, skip) })
 		} else {
-			err = readItem(ctx, items, key, part, skip)
+			err = items.ReadAt(ctx, key, part, skip)
 		}
 	}
 	return cmp.Or(err, reads.Wait())

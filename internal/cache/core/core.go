@@ -84,7 +84,6 @@ func New(c Config) *Node {
 		Self: c.Self, Topology: c.Topology, Health: n.Health, Calls: n.Calls,
 		Cache: c.Cache, Source: n.Router, BacklogTo: c.Network.BacklogTo,
 	})
-	n.Router.Home = n.Replica
 	return n
 }
 

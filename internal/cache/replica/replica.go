@@ -38,8 +38,6 @@ type Cache interface {
 	Marks(item.ID) store.Marks
 	// Unfinished reports whether a chunk came for this node's ranks, or was begun by them, and they have not read all of it.
 	Unfinished(item.ID) bool
-	// Expect has a chunk count as unfinished.
-	Expect(item.ID)
 	// Keepable returns how many bytes kept copies may take, and Footprint how many one does.
 	Keepable() int64
 	Footprint(size int) int64
@@ -78,9 +76,7 @@ type Replica struct {
 	// Crowded says that a replica has told this root that all of an item's replicas were full.
 	Crowded bool
 	room    room
-	// admitted holds the chunks that have room here, and have yet to come.
-	admitted map[item.ID]bool
-	mending  mending
+	mending mending
 	// full holds the least size for which a replica has had no room since the last patrol.
 	full map[refusal]int
 	// backlog is the weight of the fresh copies that this node has been offered, and has yet to answer for.
@@ -104,7 +100,7 @@ type Replica struct {
 // New returns a Replica that takes over what an earlier process kept in the cache. Each
 // copy counts as its item's only one, until it has been placed again.
 func New(c Config) *Replica {
-	k := &Replica{Config: c, full: map[refusal]int{}, unconfirmed: map[topology.Node]int{}, admitted: map[item.ID]bool{}}
+	k := &Replica{Config: c, full: map[refusal]int{}, unconfirmed: map[topology.Node]int{}}
 	k.room = room{cache: c.Cache, copies: map[item.ID]*kept{}, misplaced: k.mend}
 	const mostShards = 1 << 18                                                 // 256 GiB
 	k.readers, _ = simplelru.NewLRU[item.ID, []topology.Node](mostShards, nil) // fails only for a size below 1

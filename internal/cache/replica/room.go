@@ -22,7 +22,6 @@ const (
 	spareVital
 	lateVital // it came when those of the next rank had their share of the room
 	soleVital
-	unread // ranks have yet to read some of it
 	rankCount
 )
 
@@ -172,9 +171,6 @@ func (r *room) remove(id item.ID) *kept {
 
 // giveUp leaves a copy to be evicted like any that passes through.
 func (r *room) giveUp(id item.ID) {
-	if c := r.copies[id]; c != nil && c.rank == unread {
-		return
-	}
 	r.remove(id)
 	r.cache.Release(id)
 }
@@ -214,7 +210,7 @@ func (r *room) reserve(o protocol.Offer) bool {
 			return true
 		}
 		c.after, c.stake, o.InUse = o.Holder, o.Stake, o.InUse || c.rank == soleInUse
-		if rank := rankOf(o); rank != c.rank && c.rank != unread {
+		if rank := rankOf(o); rank != c.rank {
 			r.put(c, rank)
 		}
 		return true

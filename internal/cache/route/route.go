@@ -38,7 +38,6 @@ type Cache interface {
 	Load(id item.ID, done func(ok bool))
 	// DiskIsBusy reports whether a Load would have long to wait.
 	DiskIsBusy() bool
-	JobIsCrowded() bool
 	// Cut makes a slice from its chunk. It fails if that is no longer in memory.
 	Cut(slice item.Key, done func(ok bool))
 }
@@ -61,11 +60,6 @@ type Config struct {
 	Network  protocol.Network
 	Cache    Cache
 	Storage  Storage
-	// Home sets room aside for a chunk, and holds it there until it has been read.
-	Home interface {
-		Admit(item.ID) bool
-		Hold(item.ID)
-	}
 	// Stranded is told, now and then, while there is nobody at all to ask.
 	Stranded func(protocol.Stranded)
 }
@@ -429,9 +423,6 @@ func (r *Router) Failed(from topology.Node, fail *protocol.Fail) {
 		f.parent = from
 	}
 	switch {
-	case f != nil && s != nil && s.slice != nil && fail.Is(item.ErrNoRoom):
-		r.fail(f, fail)
-		r.conclude(s, false)
 	case s != nil && (fail.Scope == protocol.Absent || s.slice != nil) && slices.Contains(s.pending, from):
 		r.denied(s, from) // if it was sent a Want too, that has an answer of its own
 	case f == nil || f.stage != asked || f.parent != from:

@@ -27,19 +27,11 @@ func (r *Router) advanceSlice(f *flight) {
 		r.proceed(s)
 		return
 	}
-	switch id := r.Topology.ID(chunk); {
-	case r.Cache.Lists(id):
-	case !r.Cache.JobIsCrowded():
-		if !r.turnPeersAway(f) {
-			return
-		}
-	case !r.Home.Admit(id):
-		r.fail(f, &protocol.Fail{Reason: item.ErrNoRoom.Error()})
+	if !r.Cache.Lists(r.Topology.ID(chunk)) && !r.turnPeersAway(f) {
 		return
 	}
 	f.stage = cutting
 	r.Await(chunk, f.need, func(err error) {
-		r.Home.Hold(r.Topology.ID(chunk))
 		switch fail, failed := errors.AsType[*protocol.Fail](err); {
 		case r.flights.Get(f.id) != f:
 		case failed:
@@ -69,12 +61,6 @@ func (r *Router) turnPeersAway(f *flight) bool {
 // cutter returns the node to ask for slices of a chunk, or None if this one is to cut them.
 func (r *Router) cutter(chunk item.ID) topology.Node {
 	nodes := r.Topology.Replicas(chunk)
-	if r.Cache.JobIsCrowded() { // only the home counts what has been read
-		if nodes[0] == r.Self || r.Health.Verdict(nodes[0]) != health.Up {
-			return topology.None
-		}
-		return nodes[0]
-	}
 	nodes = nodes[:min(2, len(nodes))]
 	if r.Cache.Lists(chunk) || r.flights.Get(chunk) != nil || slices.Contains(nodes, r.Self) {
 		return topology.None
@@ -104,7 +90,7 @@ const (
 // isCutterLate reports whether s is for a slice, and no longer worth waiting for.
 func (r *Router) isCutterLate(s *search) bool {
 	switch waited := r.Health.Now() - s.began; {
-	case s.slice == nil, r.Cache.JobIsCrowded() && r.Health.Verdict(s.pending[0]) == health.Up:
+	case s.slice == nil:
 		return false
 	case r.Health.Verdict(s.pending[0]) != health.Up:
 		return true

@@ -32,7 +32,7 @@ type cached struct {
 }
 
 func newCache(n *node) *cache {
-	return &cache{node: n, size: n.setup.cache, crowded: n.outgrown, copies: map[item.ID]*cached{}, marks: map[item.ID]store.Marks{}}
+	return &cache{node: n, size: n.setup.cache, copies: map[item.ID]*cached{}, marks: map[item.ID]store.Marks{}}
 }
 
 func (c *cache) file(e *cached, class store.Class) {
@@ -97,10 +97,6 @@ func (c *cache) noteRead(chunk item.Key, bytes int) { c.copies[salt.ID(chunk)].r
 func (c *cache) Unfinished(id item.ID) bool {
 	return c.Lists(id) && 0 < c.copies[id].read && c.copies[id].read < item.ChunkSize
 }
-
-func (c *cache) JobIsCrowded() bool { return c.crowded }
-
-func (c *cache) Expect(id item.ID) { c.copies[id].read = max(c.copies[id].read, 1) }
 
 func (c *cache) Owe(id item.ID, owed bool) {
 	if e := c.copies[id]; e != nil && owed {

@@ -50,8 +50,7 @@ const (
 )
 
 func (n *node) newKernel() *kernel {
-	k := &kernel{node: n, pages: map[filePage]pageState{}, window: 0, longest: item.ChunkSize / page}
-	n.cache.crowded = n.outgrown
+	k := &kernel{node: n, pages: map[filePage]pageState{}, window: view.KernelRead / page, longest: item.ChunkSize / page}
 	room := view.Room{Ahead: n.cache.size / 8, Node: n.cache.size, Job: status.Keepable(n.cache.size, n.nodes)}
 	rule := readahead.New(k, room, func() bool { return n.cache.crowded }, readahead.Paging{})
 	k.top, _ = view.LiveAhead(n.Context(), k, room, rule) // Entry never fails
@@ -228,18 +227,30 @@ func (t *thread) queue(w window) {
 	}
 }
 
+// Needed is as package fuse has it.
+func (t *thread) Needed() (off, end int64) {
+	r, off, end := t.records[0], t.request.from*page, t.request.to*page
+	switch {
+	case !t.mapped && !t.kernel.hidesCalls && r.off < off+page && end < r.off+r.length+page:
+		return r.off, r.off + r.length
+	case end-off > page:
+		return off, off
+	}
+	return off, end
+}
+
 // askMount has the view turn t's request into items, and asks for them all at once.
 func (t *thread) askMount() []item.Key {
 	k, q := t.kernel, t.request
 	k.keys, k.current = nil, t
-	ctx := context.WithValue(t.Context(), view.ThreadKey{}, uint32(-t.asker))
+	ctx := context.WithValue(context.WithValue(t.Context(), view.CallKey{}, t), view.ThreadKey{}, uint32(-t.asker))
 	file, err := view.Resolve(ctx, k.top, q.file.Path)
 	require.NoError(t, err)
 	require.NoError(t, file.ReadAt(ctx, zeros[:min(q.to*page, q.file.Size)-q.from*page], q.from*page))
 	start := func(key item.Key) int64 { off, _ := key.Range(); return off }
 	slices.SortFunc(k.keys, func(a, b item.Key) int { return cmp.Compare(start(a), start(b)) })
 	for i, key := range k.keys {
-		if !key.IsPart() && k.cache.InMemory(salt.ID(key.Chunk())) {
+		if k.cache.InMemory(salt.ID(key.Chunk())) {
 			k.keys[i] = key.Chunk()
 			from, length := key.Range()
 			k.cache.noteRead(key.Chunk(), int(min(from+length, q.to*page)-max(from, q.from*page)))

@@ -28,7 +28,7 @@ type cell struct {
 // run returns storage's operations in each pass that has no error, and the first error.
 func (c cell) run(t *testing.T, cache int64) (operations []int, failure string) {
 	const nodes, ranks, files = 4, 16, 8
-	w := start(t, setup{nodes: nodes, cache: cache, outgrown: c.percent > 60, seed: uint64(c.record)})
+	w := start(t, setup{nodes: nodes, cache: cache, seed: uint64(c.record)})
 	all := w.records(nodes*cache*c.percent/100, c.record, max(nodes*cache*c.percent/100/files/c.record, 1))
 	var kernels []*kernel
 	for _, n := range w.all {

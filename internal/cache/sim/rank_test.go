@@ -163,12 +163,6 @@ func (r *rank) end(failure string) {
 	default:
 		r.slowest = max(r.slowest, r.now-r.since)
 	}
-	if strings.Contains(failure, item.ErrNoRoom.Error()) {
-		r.keys[r.at].Kind = item.KindPiece
-		r.sizes[salt.ID(r.keys[r.at])] = page
-		r.try()
-		return
-	}
 	if strings.Contains(failure, item.ErrCostlyGuess.Error()) {
 		r.turnedDown, r.keys = true, r.keys[:r.at+1]
 	} else if failure != "" {

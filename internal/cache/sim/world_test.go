@@ -42,9 +42,7 @@ type setup struct {
 	bloated bool
 	// oneLog saves the memory of a large job that has no faults: see sharedLog.
 	oneLog bool
-	// outgrown says that the launch knows that the input does not fit.
-	outgrown bool
-	seed     uint64
+	seed   uint64
 }
 
 // A world is a job and all around it.

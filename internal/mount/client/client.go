@@ -66,9 +66,6 @@ func (c *Client) Memory() int64 { return c.cache.Memory() }
 // Crowded reports whether the job has had to give up items for lack of room.
 func (c *Client) Crowded() bool { return c.cache.JobIsCrowded() }
 
-// NoteCrowded makes Crowded true for all of the node.
-func (c *Client) NoteCrowded() { c.cache.NoteCrowdedJob() }
-
 func (c *Client) stayConnected(dir job.Dir) {
 	const firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond
 	for pause := firstPause; ; pause = min(pause*3/2, longestPause) {
@@ -182,7 +179,7 @@ func (c *Client) Whole(ctx context.Context, key item.Key) (answer item.Answer, e
 
 // ReadAt fills all of p with the bytes of an item's body from off.
 func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
-	if key.IsPart() && !c.Crowded() && c.cache.InMemory(c.salt.ID(key.Chunk())) {
+	if key.IsPart() && c.cache.InMemory(c.salt.ID(key.Chunk())) {
 		start, _ := key.Range()
 		key, off = key.Chunk(), off+int(start%item.ChunkSize)
 	}

@@ -444,6 +444,8 @@ func (w *wait) Value(key any) any {
 	switch key.(type) {
 	case view.WarmerKey:
 		return w.byWarmer
+	case view.CallKey:
+		return w
 	case view.ThreadKey:
 		return uint32(w.caller)
 	}

@@ -50,8 +50,6 @@ type Options struct {
 	Clock *awake.Clock
 	// Follower says how the reader may keep up with a rank that searches.
 	Follower cores.Follower
-	// NoReadAhead has the kernel ask for little more than ranks do.
-	NoReadAhead bool
 	// FewCores says that CPU time is scarcer than threads. See journal/fewer-wakeups.md.
 	FewCores bool
 	// Counters counts the mount's requests.

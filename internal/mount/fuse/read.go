@@ -39,6 +39,28 @@ var mostReading = sync.OnceValue(func() int64 {
 	return min(usersLimit, maxBackground) * 3 / 4
 })
 
+// Needed is the method of view.Call. Where the caller's call does not tell, all of the request is needed.
+func (w *wait) Needed() (off, end int64) {
+	off, end = int64(w.off), int64(w.end)
+	if w.direct {
+		return off, end
+	}
+	w.fs.beforeWait()
+	call := w.caller.glance()
+	if start, length, told := w.caller.rangeOf(call); told {
+		w.told = extent{start, length}
+		if to := start + min(length, item.MaxOffset); start < w.off+item.MinPiece && w.end < to+item.MinPiece {
+			return int64(start), int64(to)
+		}
+	} else if call.readsUntold() || call.number == unknownCall && (w.caller == 0 || w.caller.isHidden()) {
+		return off, end
+	}
+	if w.isReadAhead() {
+		return off, off
+	}
+	return off, end
+}
+
 // openedToRun is the kernel's mark on a file that execve has opened.
 const openedToRun = 0x20
 

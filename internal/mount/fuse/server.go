@@ -60,12 +60,7 @@ func newServer(fd int, st *state, root view.Node, o Options) *server {
 	s := &server{fd: fd, state: st, follower: o.Follower, inbox: st.inbox, tasks: make(chan func()), waiting: make(chan struct{}, 1), gone: make(chan struct{})}
 	s.pending.cells = slab{state: st, kind: requestCells}
 	s.fs = newFileSystem(st, root, o, s.relieve)
-	readAhead := 0 // as the kernel likes
-	if o.NoReadAhead {
-		readAhead = 1 // byte, so no page. With one page, a long read still runs on by up to a request.
-	}
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
-		MaxReadAhead:             readAhead,
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
 		DisableReadDirPlus:       true,

@@ -21,8 +21,6 @@ import (
 
 const (
 	maxWindow = 96 << 20
-	// In a crowded job a run takes whole chunks from longRun on, and 1/longRunShare of its length ahead.
-	longRun, longRunShare = 8 << 20, 32
 	// A run's window is so many times what it has read. A reader that starts at
 	// the start mostly goes on to the end, but the loader reads little of a library.
 	growth, growthFromStart, libraryGrowth = 2, 8, 1
@@ -46,6 +44,7 @@ type Rule struct {
 	mu    sync.Mutex // guards the fields below
 	runs  runs
 	seeks seeks
+	debt  debt
 	pager pager
 	// filled is the cost of all that was fetched for scattered reads.
 	filled int64
@@ -56,6 +55,7 @@ func New(items Items, room view.Room, crowded func() bool, paging Paging) *Rule 
 	return &Rule{
 		items: items, room: room, crowded: crowded, runs: runs{anywhere: map[fileID]*run{}},
 		seeks: seeks{room: room, byFile: map[fileID]bool{}, chunks: map[fileChunk]int{}},
+		debt:  debt{cache: room.Node, loans: map[fileChunk]*loan{}},
 		pager: pager{Paging: paging, items: items, lead: min(room.Ahead/2, maxLead), maxTrail: firstTrail, dropped: map[fileChunk]int{}},
 	}
 }
@@ -70,17 +70,25 @@ func (a *Rule) Note(file view.LargeFile, read view.Read) item.Kind {
 	r, sought := a.runs.add(f, read, mayScatter)
 	a.seeks.note(r.onward, read.Off, sought)
 	kind := a.seeks.kindFor(r.onward, read.Off)
-	if a.owes(r) && r.onward.credit < longRun {
-		return item.KindSlice
+	if a.owes(r) {
+		a.debt.begin(r, read.Off)
+		why := forSeek
+		if r.onward.isStream() {
+			why = forStream
+		}
+		if !a.debt.take(r, read.Off, why) || !a.debt.take(r, read.Off+read.Length-1, why) {
+			kind = item.KindPiece
+		}
+		defer a.debt.repay(r, read.Off, read.Off+read.Length)
 	}
-	if r.proved() {
+	if r.proved() && kind != item.KindPiece { // which leaves no room for a guess
 		a.fetch(r, kind)
 		a.pager.follow(r.onward)
 	}
 	return kind
 }
 
-// owes reports whether the homes of chunks must hear which of their bytes r reads.
+// owes reports whether the chunks that r takes count as a debt.
 func (a *Rule) owes(r *run) bool {
 	return !r.sparse() && r.Size <= item.MaxPieced && a.seeks.isWide() && a.crowded()
 }
@@ -88,12 +96,12 @@ func (a *Rule) owes(r *run) bool {
 // fetch asks for as many of r's blocks as its window pays for, each only once.
 func (a *Rule) fetch(r *run, kind item.Kind) {
 	size, window := min(r.Size, item.MaxOffset), a.window(r)
-	if a.owes(r) {
-		window = min(window, r.credit/longRunShare)
-	}
 	var last item.Key
 	for block := max(r.fetched-r.next+r.step/2, 0) / r.step; block*r.cost() < window && r.next+block*r.step < size; block++ {
 		off := r.next + block*r.step
+		if a.owes(r) && !a.debt.take(r, off, forWindow) {
+			return
+		}
 		if r.fetched = off + r.step; r.scattered() {
 			a.filled += r.cost()
 		}

@@ -82,6 +82,7 @@ type extent struct {
 	inherited int64
 	// paged is the end of what was put in the page cache, and passed of what has joined the trail.
 	paged, passed int64
+	bout          bout
 	// sought says that its start counts as a seek, and dense that it belongs to a stride which reads much of each chunk.
 	sought, dense bool
 }
