@@ -3,6 +3,7 @@ package root
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"path"
 	"syscall"
 	"time"
@@ -87,11 +88,14 @@ func (r *Root) warnOfPasses(input extent) {
 		return
 	}
 	r.toldPasses.Do(func() {
-		size, kept, cure := humanize.IBytes(uint64(input.bytes)), humanize.IBytes(uint64(r.keepable())), "raise --cache-size"
+		size, kept, cure := humanize.IBytes(uint64(input.bytes)), humanize.IBytes(uint64(r.keepable())), "or a larger --cache-size"
+		times := float64(input.bytes) / float64(r.keepable())
 		if input.bytes <= r.keepable() {
-			size, kept, cure = humanize.Comma(input.files)+" files", humanize.Comma(r.keepableFiles()), "use a saved snapshot of it, or raise --cache-memory"
+			size, kept, cure = humanize.Comma(input.files)+" files", humanize.Comma(r.keepableFiles()), "a saved snapshot of it, or a larger --cache-memory"
+			times = float64(input.files) / float64(r.keepableFiles())
 		}
 		slog.Warn(fmt.Sprintf("the input named by --snapshot or --path is about %s, and this job's caches keep about %s. That allows at most %s over it, "+
-			"and then reads fail; for more, %s or --max-fetches, or use more nodes", size, kept, english.Plural(r.Spec.MaxFetches, "pass", ""), cure))
+			"and then reads fail. For N passes give --max-fetches N+1, or 2N+1 if ranks shuffle records that do not begin at pages. For any number, use %.0f nodes, %s",
+			size, kept, english.Plural(r.Spec.MaxFetches, "pass", ""), math.Ceil(times*float64(len(r.Spec.Nodes))), cure))
 	})
 }

@@ -51,6 +51,24 @@ func TestALostItemIsSoughtHarderTheFewerFetchesItHasLeft(t *testing.T) {
 		f.lose(chunk, 3)
 		require.ErrorContains(f, f.demand(chunk), "the nodes that had it were lost")
 		f.hasDone("ask all", "probe")
+		f.root.Spec.MaxFetches = 4
+		f.lose(chunk, 1)
+		require.NoError(f, f.demand(chunk))
+		f.hasDone("ask keepers", "grant", "read")
+	})
+}
+
+func TestPiecesThatAreReadTogetherShareAProbe(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		var ranks sync.WaitGroup
+		for _, half := range piece.Halves() {
+			f.lose(half, 1)
+		}
+		for _, half := range piece.Halves() {
+			ranks.Go(func() { assert.NoError(f, f.demand(half)) })
+		}
+		ranks.Wait()
+		require.ElementsMatch(f, []string{"ask keepers", "ask keepers", "probe", "grant", "grant", "read", "read"}, f.log)
 	})
 }
 

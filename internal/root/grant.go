@@ -21,9 +21,9 @@ var errNoFetchLeft = errors.New("it has no fetch left")
 
 // readGranted reads f's answer under that rule.
 func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
-	// Showing that storage is up costs an operation, so a first fetch takes the risk, unless it is the only one.
-	if f.basePath != "" && (f.seen > 0 || r.Spec.MaxFetches == 1 && !f.isStat()) {
-		if err := r.Storage.Probe(r.ctx, f.basePath, f.base); err != nil {
+	// Showing that storage is up costs an operation, so a first fetch takes the risk, unless it is the only one. So does any that leaves two more.
+	if f.basePath != "" && (f.seen > 0 && r.left(f.key) <= 2 || r.Spec.MaxFetches == 1 && !f.isStat()) {
+		if err := r.await(r.ctx, f.turn.probe()); err != nil {
 			return item.Answer{}, err
 		}
 	}

@@ -140,7 +140,7 @@ func TestRanksThatStorageCanAnswerInTimeAreNotHeldWhileDirectoriesAreListed(t *t
 }
 
 func TestBeforeRanksStartAUserIsToldHowManyPassesTheirInputAllows(t *testing.T) {
-	for want, size := range map[string]int64{"20 GiB.*18 GiB.* 3 passes.*--cache-size": item.ChunkSize, "20,000 files.*11,250.* 3 passes.*snapshot": 100} {
+	for want, size := range map[string]int64{"20 GiB.*18 GiB.* 3 passes.*N\\+1.* 33 nodes.*--cache-size": item.ChunkSize, "20,000 files.*11,250.* 3 passes.* 54 nodes.*snapshot": 100} {
 		withRoot(t, nil, func(f *fake) {
 			f.perOp, f.root.CacheItems = time.Millisecond/2, 1000
 			_, told := dataSet{f, []int{2, 100, 100}, size}.launch(4)

@@ -32,6 +32,7 @@ func (r *Root) changeQueue(change func(now time.Time)) {
 			continue
 		}
 		for i, part := range storage.Merge(len(together)) {
+			together[i].Owner.(*turn).probe = together[0].Owner.(*turn).probe
 			together[i].Owner.Start(part)
 		}
 	}
@@ -72,11 +73,16 @@ type turn struct {
 	// started happens when it is admitted, and checked with the verdict of its round.
 	started, checked event
 	part             *storage.Part
+	// probe starts to show that storage is up, unless another part of its merged read has.
+	probe func() *event
 }
 
 // awaitTurn waits until f is admitted to storage. Unless that fails, its turn must leave.
 func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
 	t := &turn{root: r, fetch: f}
+	t.probe = sync.OnceValue(func() *event {
+		return r.spawn(func() error { return r.Storage.Probe(r.ctx, f.basePath, f.base) })
+	})
 	t.Call = queue.Call{Mount: r.Storage.MountOf(f.key.Path), Key: f.key, Urgency: r.priority(f), Check: f.check != nil, Owner: t}
 	t.Exclusive = f.isStat() && !r.isGuessedDir(f) && r.Storage.ValidatesInTurn(f.basePath)
 	// A request that fails costs each of its chunks a fetch.

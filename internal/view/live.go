@@ -149,11 +149,14 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		thread, _ := ctx.Value(ThreadKey{}).(uint32)
 		kind = n.tree.ahead.Note(LargeFile{path, n.entry.Size, n.streamed}, Read{off, int64(len(p)), thread})
 	}
-	keys := item.Cover(kind, path, off, end)
-	if kind == item.KindPiece {
-		keys = slices.Values(piecesFor(ctx, LargeFile{Path: path, Size: n.entry.Size}, off, end))
+	if kind != item.KindPiece {
+		return readItems(ctx, items, item.Cover(kind, path, off, end), p, off)
 	}
-	return readItems(ctx, items, keys, p, off)
+	pieces, err := piecesFor(ctx, LargeFile{Path: path, Size: n.entry.Size}, off, end)
+	if err != nil {
+		return err
+	}
+	return readItems(ctx, items, slices.Values(pieces), p, off)
 }
 
 // readItems fills p from the items that cover it, side by side.

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"os"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -15,19 +16,27 @@ type Call interface {
 	Needed() (off, end int64)
 }
 
+// pageSize is the least that the kernel asks for.
+var pageSize = int64(os.Getpagesize())
+
 // piecesFor returns the items for a read that is to cost no other bytes a fetch.
-func piecesFor(ctx context.Context, file LargeFile, off, end int64) (keys []item.Key) {
+func piecesFor(ctx context.Context, file LargeFile, off, end int64) (keys []item.Key, _ error) {
 	kind, from, to := item.KindPiece, off, end
 	if call, ok := ctx.Value(CallKey{}).(Call); ok {
-		if from, to = call.Needed(); pageStart(from) > off || pageStart(to+item.MinPiece-1) < end {
-			kind, from, to = item.KindGuess, off, end
-		}
+		from, to = call.Needed()
 	}
-	for at := max(from, off/item.ChunkSize*item.ChunkSize); at < end; {
+	switch {
+	case pageStart(from) <= off && end <= pageStart(to+pageSize-1):
+	case to-from >= KernelRead: // calls of that length gain nothing by the kernel's reading ahead
+		return nil, item.ErrCostlyGuess
+	default:
+		kind, from, to = item.KindGuess, off, end
+	}
+	for at := max(pageStart(from), off/item.ChunkSize*item.ChunkSize); at < end; {
 		// A page that another record shares is fetched twice as often, and so stays apart.
-		until := max(pageStart(to), at+1)
-		if at > pageStart(at) {
-			until = at + 1
+		until := max(pageStart(to), at+pageSize)
+		if at < from {
+			until = at + pageSize
 		} else if to >= file.Size {
 			until = file.Size
 		}
@@ -43,7 +52,7 @@ func piecesFor(ctx context.Context, file LargeFile, off, end int64) (keys []item
 			keys = append(keys, key)
 		}
 	}
-	return keys
+	return keys, nil
 }
 
-func pageStart(off int64) int64 { return off / item.MinPiece * item.MinPiece }
+func pageStart(off int64) int64 { return off / pageSize * pageSize }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,8 +16,12 @@ func (c callFor) Needed() (off, end int64) { return c.off, c.end }
 
 func TestPiecesFollowTheRanksCallAndNotTheKernelsRequest(t *testing.T) {
 	const page = item.MinPiece
+	defer func(usual int64) { pageSize = usual }(pageSize)
+	pageSize = page
 	pieces := func(call callFor, first, end int64) []item.Key {
-		return piecesFor(context.WithValue(t.Context(), CallKey{}, call), LargeFile{Path: "/f", Size: 1 << 30}, first*page, end*page)
+		keys, err := piecesFor(context.WithValue(t.Context(), CallKey{}, call), LargeFile{Path: "/f", Size: 1 << 30}, first*page, end*page)
+		assert.Equal(t, keys == nil, errors.Is(err, item.ErrCostlyGuess))
+		return keys
 	}
 	piece := func(first, count int64) item.Key { return item.RangeOf("/f", first*page, count*page) }
 	assert.Equal(t, []item.Key{piece(16, 16)}, pieces(callFor{16 * page, 32 * page}, 20, 21))
@@ -28,4 +33,8 @@ func TestPiecesFollowTheRanksCallAndNotTheKernelsRequest(t *testing.T) {
 	halves := item.ChunkOf("/f", 1).Halves()
 	halves[0].Kind, halves[1].Kind = item.KindGuess, item.KindGuess
 	assert.Equal(t, halves, pieces(callFor{}, 256, 512))
+	assert.Empty(t, pieces(callFor{0, 300 * page}, 256, 512), "the kernel reads past the end of a long call")
+
+	pageSize = 16 * page
+	assert.Equal(t, []item.Key{piece(16, 16), piece(32, 32), piece(64, 16)}, pieces(callFor{20 * page, 70 * page}, 16, 80), "pages of 64 KiB")
 }

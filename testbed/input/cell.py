@@ -11,6 +11,7 @@ ORDER says which records of RECORD bytes each rank reads in a pass:
 
 It prints storage's operations in each of PASSES (3) passes, up to the first in which a read fails, and then those of
 a pass with no cache. KILL=root or KILL=replica loses that node's cache half way through the second pass.
+Storage serves OPS (2,000) operations a second, and each cache has CACHE (32) MiB.
 Run it as root, with treecache and standin in the directory BIN.
 """
 import json
@@ -23,7 +24,8 @@ import sys
 import tempfile
 import time
 
-NODES, RANKS, FILES, CACHE, HEAD = 4, 16, 8, 32 << 20, 16 << 10
+NODES, RANKS, FILES, HEAD = 4, 16, 8, 16 << 10
+CACHE = int(os.environ.get('CACHE', 32)) << 20
 
 
 def share(order, record, size, rank, seed):
@@ -104,7 +106,7 @@ class Cell:
 
     def run(self, flags):
         shared, said = f'{self.work}/shared', []
-        self.server = self.start('standin', 'serve', '--listen', '127.0.0.1:0', '--dir', f'{self.work}/store', '--ops', '20000').split()[-1]
+        self.server = self.start('standin', 'serve', '--listen', '127.0.0.1:0', '--dir', f'{self.work}/store', '--ops', os.environ.get('OPS', '2000')).split()[-1]
         self.start('standin', 'mount', '--server', self.server, '--name', 'job', shared)
         if not self.start('treecache', 'local', '--quiet', '--no-remember', '--nodes', str(NODES), '--cache-size', str(CACHE), '--dir', f'{self.work}/state',
                           *(flag.replace('{input}', f'{shared}/in') for flag in flags), '--', 'sh', '-c', 'echo ready; exec cat'):

@@ -122,7 +122,7 @@ func (k *Replica) Offered(o protocol.Offer, reply call.Reply) {
 	if o.Reboots > trustedReboots {
 		k.Distrust()
 	}
-	if o.Force && o.Fresh {
+	if o.Fresh && (o.Force || !o.Fits && k.room.isNearlyFull()) { // before any chunk gives way, since ranks that seek have yet to read most of each
 		k.Cache.NoteCrowdedJob()
 	}
 	o.Reboots = 0

@@ -44,7 +44,7 @@ type Cache interface {
 	// Memory returns how many bytes fit in memory, and Room how many in all, as its disk now is.
 	Memory() int64
 	Room() int64
-	// NoteCrowdedJob tells the node's mount process that all of some item's replicas were full.
+	// NoteCrowdedJob tells the node's mount process that the job is running out of room.
 	NoteCrowdedJob()
 }
 

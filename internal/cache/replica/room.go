@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"os"
+
 	"kestrel.example/treecache/internal/cache/ordered"
 	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/cache/store"
@@ -46,7 +48,7 @@ const (
 	// new items, or a job that has once run out of fetches could share nothing more.
 	vitalShare = 2
 	// Pieces beyond 1/pieceShare of the cache give way before older chunks, whose fetch most of their readers have yet to use.
-	pieceShare = 5
+	pieceShare = 10
 )
 
 func rankOf(o protocol.Offer) rank {
@@ -81,9 +83,8 @@ type room struct {
 	copies map[item.ID]*kept
 	queues [rankCount]ordered.Map[item.ID, *kept]
 	bytes  [rankCount]int64
-	// pieces has those of the sole copies that are pieces, which take pieceBytes.
-	pieces     ordered.Map[item.ID, *kept]
-	pieceBytes int64
+	// pieces and pages have those of the sole copies that are pieces. Two records may share a page, so longer ones must not push it out.
+	pieces, pages pieceQueue
 	// misplaced is told of a copy whose item should be placed again.
 	misplaced func(*kept)
 	// clock counts the bytes of all sole copies that have come, and spent how far second chances have used it up.
@@ -91,6 +92,21 @@ type room struct {
 	// overflowed says that the job has had more vital copies than room, and that late ones are still here.
 	overflowed bool
 }
+
+type pieceQueue struct {
+	ordered.Map[item.ID, *kept]
+	bytes int64
+}
+
+func (r *room) queueOf(piece *kept) *pieceQueue {
+	if isPage(piece.size) {
+		return &r.pages
+	}
+	return &r.pieces
+}
+
+// isPage reports whether an item of a sealed size holds no more than one.
+func isPage(size int) bool { return size <= 2*os.Getpagesize() }
 
 type kept struct {
 	id   item.ID
@@ -145,14 +161,14 @@ func (r *room) file(c *kept, rank rank) {
 	r.queues[rank].Push(c.id, c)
 	r.bytes[rank] += r.cache.Footprint(c.size)
 	if c.piece && rank == sole {
-		r.pieces.Push(c.id, c)
-		r.pieceBytes += int64(c.size)
+		r.queueOf(c).Push(c.id, c)
+		r.queueOf(c).bytes += int64(c.size)
 	}
 }
 
-// isLate reports whether vital copies have had their share. A page or two always has room, since two records can share one.
+// isLate reports whether vital copies have had their share. A page always has room, since two records can share one.
 func (r *room) isLate(size int) bool {
-	return size > 2*item.MinPiece && r.bytes[soleVital] >= r.cache.Room()/vitalShare
+	return !isPage(size) && r.bytes[soleVital] >= r.cache.Room()/vitalShare
 }
 
 func (r *room) remove(id item.ID) *kept {
@@ -162,8 +178,8 @@ func (r *room) remove(id item.ID) *kept {
 		r.queues[c.rank].Delete(id)
 		r.bytes[c.rank] -= r.cache.Footprint(c.size)
 		if c.piece && c.rank == sole {
-			r.pieces.Delete(id)
-			r.pieceBytes -= int64(c.size)
+			r.queueOf(c).Delete(id)
+			r.queueOf(c).bytes -= int64(c.size)
 		}
 	}
 	return c
@@ -195,11 +211,17 @@ func (r *room) promote(after topology.Node) {
 
 // fits reports whether size more bytes would fit if all copies below a rank gave way.
 func (r *room) fits(size int, below rank) bool {
-	need := r.cache.Footprint(size)
-	for _, bytes := range r.bytes[below:] {
-		need += bytes
+	return r.cache.Footprint(size)+r.takenFrom(below) <= r.cache.Keepable()
+}
+
+// isNearlyFull reports whether copies that may be their items' only ones take most of the room.
+func (r *room) isNearlyFull() bool { return r.takenFrom(sole) > r.cache.Keepable()/4*3 }
+
+func (r *room) takenFrom(lowest rank) (taken int64) {
+	for _, bytes := range r.bytes[lowest:] {
+		taken += bytes
 	}
-	return need <= r.cache.Keepable()
+	return taken
 }
 
 // reserve makes room for an offered copy, which may have yet to come, and reports whether it could.
@@ -251,7 +273,10 @@ func (r *room) giveWay(c *kept) (freed int) {
 // victim returns the copy below a rank that gives way next, or nil.
 func (r *room) victim(below rank) *kept {
 	for rank := range below {
-		if rank == sole && r.pieceBytes > r.cache.Room()/pieceShare {
+		if rank == sole && r.pieces.bytes+r.pages.bytes > r.cache.Room()/pieceShare {
+			if r.pages.bytes > r.pieces.bytes {
+				return r.pages.Oldest()
+			}
 			return r.pieces.Oldest()
 		}
 		if oldest := r.queues[rank].Oldest(); oldest != nil {

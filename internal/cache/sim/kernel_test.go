@@ -231,7 +231,7 @@ func (t *thread) queue(w window) {
 func (t *thread) Needed() (off, end int64) {
 	r, off, end := t.records[0], t.request.from*page, t.request.to*page
 	switch {
-	case !t.mapped && !t.kernel.hidesCalls && r.off < off+page && end < r.off+r.length+page:
+	case !t.mapped && !t.kernel.hidesCalls && (end-off > page || r.off < end && off < r.off+r.length):
 		return r.off, r.off + r.length
 	case end-off > page:
 		return off, off
@@ -246,7 +246,9 @@ func (t *thread) askMount() []item.Key {
 	ctx := context.WithValue(context.WithValue(t.Context(), view.CallKey{}, t), view.ThreadKey{}, uint32(-t.asker))
 	file, err := view.Resolve(ctx, k.top, q.file.Path)
 	require.NoError(t, err)
-	require.NoError(t, file.ReadAt(ctx, zeros[:min(q.to*page, q.file.Size)-q.from*page], q.from*page))
+	if t.turnedDown = file.ReadAt(ctx, zeros[:min(q.to*page, q.file.Size)-q.from*page], q.from*page) != nil; t.turnedDown {
+		return t.step()
+	}
 	start := func(key item.Key) int64 { off, _ := key.Range(); return off }
 	slices.SortFunc(k.keys, func(a, b item.Key) int { return cmp.Compare(start(a), start(b)) })
 	for i, key := range k.keys {

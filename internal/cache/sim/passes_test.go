@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -77,6 +79,17 @@ func TestTheMatrixOfPasses(t *testing.T) {
 			t.Parallel()
 			operations, failure := c.run(t, *matrix*item.ChunkSize)
 			fmt.Printf("%v %v %.150s\n", c, operations, cmp.Or(failure, "ok"))
+		})
+	}
+}
+
+func TestInputOfTwiceTheCachesPassesThreeTimesThoughTheKernelReadsAhead(t *testing.T) {
+	t.Parallel()
+	for _, c := range []cell{{"shuffled", 5_000_000, "read", 200, ""}, {"shards", 128 << 10, "read", 200, ""}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			_, failure := c.run(t, 32*MiB)
+			require.Empty(t, failure)
 		})
 	}
 }

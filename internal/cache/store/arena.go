@@ -190,7 +190,7 @@ func (a *arena) frame(place uint32) []byte {
 // Memory returns how many bytes of items fit in memory.
 func (a *arena) Memory() int64 { return int64(a.places[inMemory]) * segmentSize }
 
-// NoteCrowdedJob tells all who map the arena that the job has had to give up items for lack of room.
+// NoteCrowdedJob tells all who map the arena that the job is running out of room.
 func (a *arena) NoteCrowdedJob() { a.jobCrowded.Store(1) }
 
 // JobIsCrowded reports whether any process has called NoteCrowdedJob.

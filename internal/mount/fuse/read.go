@@ -49,7 +49,8 @@ func (w *wait) Needed() (off, end int64) {
 	call := w.caller.glance()
 	if start, length, told := w.caller.rangeOf(call); told {
 		w.told = extent{start, length}
-		if to := start + min(length, item.MaxOffset); start < w.off+item.MinPiece && w.end < to+item.MinPiece {
+		page, to := uint64(os.Getpagesize()), start+min(length, item.MaxOffset)
+		if w.isReadAhead() || start < w.off+page && w.end < to+page {
 			return int64(start), int64(to)
 		}
 	} else if call.readsUntold() || call.number == unknownCall && (w.caller == 0 || w.caller.isHidden()) {

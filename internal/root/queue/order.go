@@ -3,6 +3,7 @@ package queue
 import (
 	"cmp"
 	"container/list"
+	"os"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 const (
 	// batchSize is how many reads of one file may be admitted in a row.
 	batchSize = storage.BusyGroup
-	// mergeWait is how long a chunk that no rank waits for may wait for the rest of its request.
+	// mergeWait is how long a piece, or a chunk that no rank waits for, may wait for the rest of its request.
 	mergeWait = 2 * time.Millisecond
 	// mostLead leaves some of the ledger's reservations to other lines.
 	mostLead = ledger.MaxReserved * 3 / 4
@@ -51,13 +52,22 @@ type line struct {
 	lead   float64
 }
 
-// A request is a range of a file, of several chunks, that storage prefers to give at once.
+// A request is a range of a file, that storage can give at once: several chunks, or the pieces of one.
 type request struct {
 	file   string
 	number uint32
+	pieces bool
 }
 
-func (c *Call) request() request { return request{c.Key.Path, c.Key.Index / c.PerRequest} }
+func (c *Call) request() request {
+	if c.Key.Kind == item.KindPiece {
+		return request{c.Key.Path, c.Key.Chunk().Index, true}
+	}
+	return request{c.Key.Path, c.Key.Index / c.PerRequest, false}
+}
+
+// mayMerge reports whether c can share a request. An unaligned read takes up to 16 pieces of a chunk.
+func (c *Call) mayMerge() bool { return c.PerRequest > 1 || c.Key.Kind == item.KindPiece }
 
 func (c *Call) line() *line { return &c.mount.waiting[c.Urgency][c.kind] }
 
@@ -73,9 +83,17 @@ func (c *Call) join() {
 		}
 		c.placeInFile = l.ranges[file].PushBack(c)
 	}
-	if c.PerRequest > 1 {
+	if c.mayMerge() {
 		c.mount.mergeable[c.request()] = append(c.fellows(), c)
 	}
+}
+
+// expectsFellows reports whether c waits a moment for the rest of its request. A page fault comes alone.
+func (c *Call) expectsFellows() bool {
+	if _, length := c.Key.Range(); c.Key.Kind == item.KindPiece {
+		return length > int64(os.Getpagesize())
+	}
+	return c.PerRequest > 1 && !c.IsUrgent() && len(c.fellows()) < int(c.PerRequest)
 }
 
 // fellows returns the calls that wait for c's request.
@@ -91,7 +109,7 @@ func (c *Call) quit() {
 			delete(l.ranges, file)
 		}
 	}
-	if c.PerRequest > 1 {
+	if c.mayMerge() {
 		c.mount.mergeable[c.request()] = slices.DeleteFunc(c.fellows(), func(other *Call) bool { return other == c })
 		if len(c.fellows()) == 0 {
 			delete(c.mount.mergeable, c.request())
@@ -149,7 +167,7 @@ func (m *mount) goesBefore(lookup, oldest *Call, now time.Time) bool {
 // admit takes c to storage, and returns it among those that wait for the same request.
 func (m *mount) admit(c *Call, now time.Time) []*Call {
 	together := []*Call{c}
-	if c.PerRequest > 1 {
+	if c.mayMerge() {
 		together = slices.Clone(c.fellows())
 	}
 	m.calls.Begin(1, now)

@@ -434,3 +434,15 @@ func TestAnAnswerThatWaitsForItsRoundHoldsNoPlaceAndNotItsDirectory(t *testing.T
 	require.Len(t, w.rounds, 1)
 	require.Equal(t, stats, w.rounds[0].Calls)
 }
+
+func TestThePiecesOfAChunkAreOneCall(t *testing.T) {
+	w := worldOf(32, 32, roomy)
+	piece := func(offset, length int64) *Call { return w.add(item.Demand, item.RangeOf("/f", offset, length)) }
+	require.Zero(t, w.waitFor(t, piece(0, item.MinPiece)))
+	long := &Call{Mount: "/", Key: item.RangeOf("/f", 128<<10, 128<<10), Urgency: item.Demand}
+	short := &Call{Mount: "/", Key: item.RangeOf("/f", 124<<10, 4<<10), Urgency: item.Demand}
+	w.Add(long, w.now)
+	require.Empty(t, w.Advance(w.now).Start)
+	w.Add(short, w.now)
+	require.Equal(t, [][]*Call{{long, short}}, w.Advance(w.now.Add(mergeWait)).Start)
+}

@@ -30,7 +30,7 @@ func (q *Queue) firstThatFits(m *mount, l *calls, now time.Time, ready *Ready) *
 	for place := l.Front(); place != nil; place = place.Next() {
 		c := place.Value.(*Call)
 		switch merged := c.Joined.Add(mergeWait); {
-		case c.PerRequest > 1 && !c.IsUrgent() && now.Before(merged) && len(c.fellows()) < int(c.PerRequest):
+		case now.Before(merged) && c.expectsFellows():
 			ready.wakeBy(merged)
 			return nil
 		case !q.hasRoom(c, now): // nor is there for any later one
