@@ -260,17 +260,19 @@ func TestAPrefixThatWasGivenBackIsNotReportedAsALostMount(t *testing.T) {
 #!/bin/bash -e
 eval "$(treecache start --quiet --in-place /shared/storage/env)"
 python3 - <<'LAUNCHER'
-import contextlib, os, socket
+import contextlib, itertools, json, os, socket
 home = os.environ["TREECACHE_DIR"]
 def call(path, kind=socket.SOCK_STREAM):
     s = socket.socket(socket.AF_UNIX, kind)
     s.connect(path)
     return s
 agent = call(home + "/rejoin.socket")
-messages = (line.split()[1:] for line in agent.makefile())
+states = (json.loads(line.split(" ", 3)[3]) for line in agent.makefile() if line.split()[1] == "state")
+barriers = itertools.count(1)
 def poll():
-    agent.send(b"poll\n")
-    return " ".join(next(m for m in messages if m[0] == "polled"))
+    barrier = next(barriers)
+    agent.send(b'+{"Barrier":%%d}\n' %% barrier)
+    return "lost" if next(s for s in states if s.get("Barrier") == barrier).get("MountLost") else "sound"
 print(poll())
 door = call("%s", socket.SOCK_SEQPACKET)
 door.send(bytes([%d]) + (home + "/0").encode())
@@ -283,5 +285,5 @@ LAUNCHER
 echo covers: $(grep -c /shared/storage/env /proc/mounts)
 treecache stop || true # which finds the agent gone
 JOB`, rpc.Path, rpc.KindHold, rpc.UserDir), "treecache")
-	assert.Equal(t, "polled n1\npolled n1\ncovers: 0\n", c.stdout)
+	assert.Equal(t, "sound\nsound\ncovers: 0\n", c.stdout)
 }

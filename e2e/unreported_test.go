@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -106,14 +105,20 @@ paused; end_agent n2; resume; wait $!; sweep n2`)
 
 func TestAHostThatCannotBeAskedAtTheEndFailsTheJobOnlyIfItWasUsed(t *testing.T) {
 	t.Parallel()
-	for worker, want := range map[string]string{"cat $1/shared/storage/env/data": "cached\n1\n", "true": "0\n"} {
-		t.Run(fmt.Sprintf("%.3s", worker), func(t *testing.T) {
-			c := inCentre(t, pausing+`echo n1 n2 n3 >hosts; echo '`+worker+`' >worker
+	const read, cut = "cat $1/shared/storage/env/data", "net nomaster"
+	for name, one := range map[string]struct{ worker, fault, want string }{
+		"used":                    {read, cut, "cached\n1\n"},
+		"not used":                {"true", cut, "0\n"},
+		"another host can ask it": {read, "true", "cached\n0\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, pausing+`echo n1 n2 n3 >hosts; echo '`+one.worker+`' >worker
+net() { for net in eth0 fast0; do ip link set n3-$net $1 ${2:+$net}; done; }
 printf '#!/bin/sh\n[ ! -e ssh-$1 ] && echo $$ >ssh-$1 && exec ssh "$@"' >bin/ssh-once; chmod +x bin/ssh-once
 (on n1 as-user treecache run -q --hosts hosts --remote-shell ssh-once -- sh -c 'ssh n3 sh worker {treecache}; treecache run -- pause; pause' 2>errors && echo 0 || echo $?) &
-paused; sleep 1; resume; paused; kill -KILL $(cat ssh-n3); resume; wait $!; await clean`)
-			assert.Equal(t, want, c.stdout, c.file(t, "errors"))
-			if want != "0\n" {
+paused; sleep 1; resume; paused; kill -KILL $(cat ssh-n3); `+one.fault+`; resume; wait $!; net master again; await clean`)
+			assert.Equal(t, one.want, c.stdout, c.file(t, "errors"))
+			if name == "used" {
 				assert.Contains(t, c.file(t, "errors"), "there is no word from n3")
 			}
 		})

@@ -68,7 +68,7 @@ func serveAsChild() {
 			err = launch.BecomeLauncher(dir, rest)
 		}
 	case launch.RejoinCommand:
-		err = launch.Rejoin(dir, os.Args[len(os.Args)-1], os.Stdout)
+		err = launch.Rejoin(dir, os.Args[len(os.Args)-1], os.Stdin, os.Stdout)
 	case launch.SummaryCommand:
 		err = printJSON(supervisor.Summary(context.Background(), dir))
 	case launch.StatusCommand:
@@ -95,7 +95,7 @@ func runAgent(dir string, args []string) error {
 	args = append(args, os.Getenv("SLURMD_NODENAME"))
 	a := launch.Agent{Dir: dir, Host: args[1], Notify: notify, Progress: showProgress}
 	err := json.Unmarshal([]byte(args[0]), &a.AgentSettings)
-	if err == nil && !a.RunAsTask(os.Stdin, os.Stdout) {
+	if err == nil && !a.Run(os.Stdin, os.Stdout) {
 		return exitStatus(1) // it has told the launcher why
 	}
 	return err

@@ -8,7 +8,9 @@
 package control
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -38,6 +40,8 @@ type State struct {
 	Doubts int `json:",omitempty"`
 	// Signalled says that its agent has had SIGTERM, and so needs orders every second to believe that the launcher lives.
 	Signalled bool `json:",omitempty"`
+	// Ended says that its agent has cleaned up.
+	Ended bool `json:",omitempty"`
 }
 
 // Hosts reports whether ranks of a run are running.
@@ -45,12 +49,38 @@ func (s State) Hosts(id job.RunID) bool {
 	return slices.ContainsFunc(s.Hosting, func(runs job.Runs) bool { return slices.Contains(runs.IDs(), id) })
 }
 
+// A state travels in pieces of at most this size, each on a line. srun may put other hosts' output inside a line of over 1,024 bytes.
+const pieceSize = 640
+
+// Lines returns s as the launcher reads it. Mark begins each line.
+func (s State) Lines(mark string) string {
+	text, _ := json.Marshal(s) // never fails
+	var lines strings.Builder
+	for piece := range slices.Chunk(text, pieceSize) {
+		lines.WriteString(mark + string(piece) + "\n")
+	}
+	return lines.String()
+}
+
+// Pieces has what has come so far of one host's state, on one stream.
+type Pieces string
+
+// Add takes a line of Lines, without its mark. It returns the state if that is now whole. One that was cut short is dropped.
+func (p *Pieces) Add(piece string) (s State, whole bool) {
+	if strings.HasPrefix(piece, `{"Seq"`) {
+		*p = ""
+	}
+	*p += Pieces(piece)
+	err := json.Unmarshal([]byte(*p), &s)
+	return s, err == nil
+}
+
 // An Error waits for a Ruling on any of the Runs that its process is in.
 type Error struct {
-	// Seq is that of the first State that had it.
-	Seq  uint64
-	Runs job.Runs
-	Why  string
+	// Since is the Seq of the first State that had it.
+	Since uint64
+	Runs  job.Runs
+	Why   string
 }
 
 // A Presence is what a host has shown when it was last asked for its state.

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/contact"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/relay"
@@ -72,6 +75,13 @@ type Agent struct {
 	Progress func(ctx context.Context, dir string)
 }
 
+// An agent is an Agent that is running.
+type agent struct {
+	Agent
+	launcher *contact.Contact
+	parcels  chan relay.Parcel
+}
+
 // Run serves until input says to stop. It says how things go on output, and reports
 // whether they went well.
 func (a Agent) Run(input io.Reader, output io.Writer) bool {
@@ -80,27 +90,66 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	for name, value := range a.Variables {
 		_ = os.Setenv(name, value) // it was valid for the launcher
 	}
-	launcher := newContact(a.Dir, a.Host, output)
+	return (&agent{Agent: a, parcels: make(chan relay.Parcel, 1)}).run(input, output)
+}
+
+func (a *agent) run(input io.Reader, output io.Writer) bool {
+	a.launcher = contact.New(contact.Config{
+		Dir: a.Dir, Host: a.Host, Output: output, Other: a.takeParcel, Finish: a.finish,
+		StateMark: tagOf(a.Dir).line(message{inState, a.Host, ""}),
+	})
+	err := a.claimAndServe(io.MultiReader(strings.NewReader(os.Getenv(heardVariable)+"\n"), input))
+	if err != nil {
+		a.say(failed, err.Error())
+	}
+	if a.launcher.IsDismissed() {
+		a.launcher.Update(func(s *control.State) { s.Ended = true })
+	}
+	if a.launcher.WasSignalled() { // the launcher may have been killed
+		scratch.Discard(Cache{Dir: a.Dir}.launcherDir())
+	}
+	return err == nil
+}
+
+func (a *agent) claimAndServe(input io.Reader) error {
+	launcher, _ := scratch.Owner(Cache{Dir: a.Dir}.launcherDir()) // mostly it is on another machine
+	isChild := launcher == os.Getppid()
 	claim, err := scratch.Take(a.Dir)
-	if err == nil {
-		if err = launcher.open(input); err == nil && a.HandsOver {
-			err = handover.Attend(idOf(a.Dir), func() { launcher.follow(strings.NewReader(string(stopWord) + "\n")) })
-		}
-		if err == nil {
-			err = a.serve(launcher)
-		}
-		launcher.close()
-		if !errors.Is(err, errRanksRemain) {
-			err = errors.Join(err, claim.Remove())
-		}
-	} else if errors.Is(err, owned.ErrForeign) {
-		launcher.say(harmed, "--tmp-dir: "+err.Error()) // to go on without this host would not stop ranks that are not wrapped
+	if errors.Is(err, owned.ErrForeign) {
+		a.say(harmed, "--tmp-dir: "+err.Error()) // to go on without this host would not stop ranks that are not wrapped
 		withdraw(a.Dir)
 	}
 	if err != nil {
-		launcher.say(failed, err.Error())
+		return err
 	}
-	return err == nil
+	if err = a.launcher.Open(input); err == nil && a.HandsOver {
+		err = handover.Attend(idOf(a.Dir), func() { a.launcher.End(control.Now) })
+	}
+	if err == nil {
+		err = a.serve()
+	}
+	if !isChild { // or else the way to the launcher ends only with the launcher
+		a.launcher.Leave()
+	}
+	if errors.Is(err, errRanksRemain) {
+		return err
+	}
+	return errors.Join(err, claim.Remove())
+}
+
+func (a *agent) say(s stage, detail string) {
+	a.launcher.Say(tagOf(a.Dir).line(message{s, a.Host, detail}) + "\n")
+}
+
+// takeParcel is given the lines of input that have no orders. Each new stream repeats the parcel.
+func (a *agent) takeParcel(line string) {
+	var p relay.Parcel
+	if json.Unmarshal([]byte(line), &p) == nil {
+		select {
+		case a.parcels <- p:
+		default:
+		}
+	}
 }
 
 // errRanksRemain keeps the host's directories for a later launch to sweep. Without them, ranks would take their files for missing.
@@ -113,7 +162,7 @@ func withdraw(dir string) {
 	}
 }
 
-func (a Agent) serve(launcher *contact) (err error) {
+func (a *agent) serve() (err error) {
 	address, listener, err := a.Listen(a.Host)
 	if err != nil {
 		return err
@@ -132,7 +181,7 @@ func (a Agent) serve(launcher *contact) (err error) {
 			err = errors.Join(err, prefix.claim.Remove())
 		}
 	}()
-	ctx := launcher.stopped
+	ctx := a.launcher.Stopped
 	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port}
 	if err := prefix.offer(a.AgentSettings, &o); err != nil {
 		return err
@@ -140,12 +189,12 @@ func (a Agent) serve(launcher *contact) (err error) {
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
 		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
-	launcher.say(listening, o.String())
+	a.say(listening, o.String())
 
 	var parcel relay.Parcel
 	select {
-	case parcel = <-launcher.parcels:
-	case <-launcher.alone.Done():
+	case parcel = <-a.parcels:
+	case <-a.launcher.Alone.Done():
 		return nil // the launch has been cancelled
 	}
 	encoded, err := r.Open(ctx, parcel)
@@ -168,42 +217,52 @@ func (a Agent) serve(launcher *contact) (err error) {
 		return err
 	}
 	c := supervisor.Config{Spec: desc.Spec, Disk: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
-	c.Failed = func(why error) { launcher.report(harmed, why.Error()) }
-	c.Occupied = func(is bool) { launcher.report(map[bool]stage{true: occupied, false: vacant}[is], "") }
-	if !c.Spec.Lasting {
-		launcher.overseer.mayDoubt = a.AllWrapped || !c.Spec.SitePrefix
-		c.Overseer = launcher.overseer
+	a.launcher.Place, a.launcher.MayDoubt = slices.Index(desc.RelayHosts, a.Host), a.AllWrapped || !c.Spec.SitePrefix
+	if !c.Spec.SitePrefix { // where the mount process ends the job
+		a.launcher.Batch = desc.Batch
+	}
+	if c.Spec.Lasting { // its listener ends the job
+		c.Failed = func(why error) { a.say(harmed, why.Error()) }
+	} else {
+		c.Failed, c.Occupied, c.Overseer = a.launcher.Failed, a.launcher.Occupied, a.launcher
 	}
 	if c.Slots, err = a.slots(c.Spec.Nodes, desc.Hosts, address, listener); err != nil {
 		return err
 	}
 	if c.State, err = prefix.take(desc.Place); errors.Is(err, owned.ErrForeign) {
-		launcher.say(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
+		a.say(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
 	}
 	if err != nil {
 		return err
 	}
-	return a.supervise(c, launcher, func(ctx context.Context, hasRanks func() bool) {
-		r.Linger(ctx, desc.Relays, slices.Index(desc.RelayHosts, a.Host), hasRanks, launcher.dismissed.Load)
-	})
+	tree, err := a.joinTree(r, os.Getenv(relay.PassVariable), desc)
+	if err != nil {
+		return err
+	}
+	return a.supervise(c, tree)
 }
 
-// supervise runs the host's nodes until the launcher says to stop, or it has gone and linger has returned.
-func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(context.Context, func() bool)) error {
+// supervise runs the host's nodes until the launcher says to stop, or it has gone and no host needs them.
+func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 	h, err := supervisor.Start(c)
 	if err != nil {
 		return err
 	}
-	launcher.nodes.Store(h)
-	ctx, cancel := context.WithCancel(launcher.stopped)
+	a.launcher.Nodes.Store(h)
+	ctx, cancel := context.WithCancel(a.launcher.Stopped)
 	defer cancel()
 	go func() {
 		if c.Spec.SitePrefix {
 			return // its listener stops it
 		}
 		defer cancel()
-		<-launcher.alone.Done()
-		linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })
+		<-a.launcher.Alone.Done()
+		w := control.Watch{IsAttended: a.launcher.IsAttended, IsDismissed: a.launcher.IsDismissed}
+		w.HasRanks = func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) }
+		if tree.Hosts > 1 {
+			w.Grace = lingerGrace
+		}
+		tree.Linger(ctx, w)
 	}()
 	starting, started := context.WithCancel(ctx)
 	if c.Slots[0].Node == 0 {
@@ -216,7 +275,7 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 		err = os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600)
 	}
 	if err == nil {
-		launcher.say(ready, "")
+		a.say(ready, "")
 		<-ctx.Done()
 	} else if ctx.Err() != nil {
 		err = nil

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -68,9 +67,6 @@ func (f *Fleet) ask(ctx context.Context, command string) ([]byte, error) {
 	hosts, _ := f.tracker.partition(ready)
 	if len(hosts) == 0 { // ranks are still held
 		hosts, _ = f.tracker.partition(listening)
-	}
-	if heard := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return len(f.verdict.unheard(host)) > 0 }); len(heard) > 0 {
-		hosts = heard // the others have not answered the poll
 	}
 	for _, i := range rand.Perm(len(hosts))[:min(len(hosts), askHosts)] { // so that a later try may miss a silent one
 		name := hosts[i]

@@ -3,7 +3,6 @@ package launch
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,21 +12,6 @@ import (
 // reachedBy returns hosts whose remote shell is a script, which gets a host's name as $0 and the command as $1.
 func reachedBy(script string) Allocation {
 	return Allocation{Shell: hosts.Shell{Words: []string{"sh", "-c", script}}}
-}
-
-func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
-	hosts := []string{"silent", "heard", "cut-off", "late"}
-	f := &Fleet{transport: shells{}, allocation: reachedBy("echo " + answerMark + "; echo $0"), tracker: newTracker(hosts), verdict: newVerdict(), steps: &ownSteps{}}
-	for _, host := range hosts[:3] {
-		f.tracker.record(message{ready, host, ""}, time.Now())
-	}
-	f.judge(message{polled, "heard", ""})
-	f.judge(message{polled, "late", ""})
-	for range 20 {
-		answer, err := f.ask(t.Context(), SummaryCommand)
-		require.NoError(t, err)
-		require.Equal(t, "heard\n", string(answer))
-	}
 }
 
 func TestAGreetingIsNoPartOfAHostsAnswer(t *testing.T) {

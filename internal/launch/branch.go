@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/treecache/internal/control/contact"
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
@@ -49,7 +50,7 @@ const (
 // just be starting, and begins with the line $1. If there is no agent, it runs the remaining arguments.
 var (
 	spawnScript  = `cd /; ` + isOwn("$0") + ` && exec "$0/` + programName + `" ` + BranchCommand + ` "$0"`
-	attachScript = `cd /; [ -S "$0/` + rejoinSocket + `" ] || { [ -d "$0" ] && sleep 2; }; ` +
+	attachScript = `cd /; [ -S "$0/` + contact.Socket + `" ] || { [ -d "$0" ] && sleep 2; }; ` +
 		isOwn("$0") + ` && echo "$1" && exec "$0/` + programName + `" ` + RejoinCommand + ` "$0" attach; shift; exec "$@"`
 )
 

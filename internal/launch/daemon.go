@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -140,7 +141,7 @@ func (c Cache) StopDaemon() error {
 	}
 	if c.hasLostFiles() {
 		err := syscall.Kill(c.Launcher, syscall.SIGTERM)
-		within(askTime, proc.ID(c.Launcher).Exiting)
+		control.Await(askTime, proc.ID(c.Launcher).Exiting)
 		return errors.Join(errLostFiles, err)
 	}
 	if c.Check() != nil {

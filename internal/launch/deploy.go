@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
 )
@@ -44,8 +45,8 @@ var (
 		`why=$(mkdir -m 700 bin 2>&1) || { rmdir "$dir"; fail "$no_room ${why##*: }"; }; trap 'rm -f "$program"; rmdir bin "$dir"' EXIT; `
 	receive = `why=$(head -c "$size" 2>&1 >"$program") || fail "$no_room ${why##*: }"; [ "$(wc -c <"$program")" = "$size" ] || exit 1; `
 	// While it waits for other hosts, it must notice that the launch has ended.
-	pause = `pause() { sleep "$1"; read -rt 0 || return; read -r line && [ "$line" = "${line#` + string(stopWord) + `}" ] || exit 0; ` +
-		`[ "$line" = "${line#` + topicMark + `}" ] || return 0; export ` + heardVariable + `=$line; }; `
+	pause = `pause() { sleep "$1"; read -rt 0 || return; read -r line && [ "$line" = "${line#` + control.EndMark + `}" ] || exit 0; ` +
+		`[ "$line" = "${line#` + control.GoOnMark + `}" ] || return 0; export ` + heardVariable + `=$line; }; `
 	epilogue = ` chmod 700 "$program"; [ -x "$program" ] || fail "--tmp-dir must let programs run"; exec "$program" ` + AgentCommand + ` "$dir" "$settings" "$host"`
 )
 

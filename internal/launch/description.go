@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 
+	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/site/rpc"
 )
 
 // A description tells the agents what to run. It is the same for all of them.
@@ -25,6 +27,8 @@ type description struct {
 	RelayHosts, Relays []string
 	// Installed is for steps that are launched from the host. See Cache.Installed.
 	Installed software.Installed
+	// Batch is for contact.Role.
+	Batch *rpc.Job
 }
 
 // describe lets feed announce the job.
@@ -58,17 +62,8 @@ func (f *Fleet) instruct(input io.Writer, seed bool) {
 			parcel.Sealed = nil
 		}
 		_ = json.NewEncoder(input).Encode(parcel)
-		go f.bulletin.copyTo(input, f.stopping)
+		f.desk.CopyOrders(input, f.stopping)
 	case <-f.stopping:
 	}
-	sendWhen := func(due <-chan struct{}, w word) {
-		select {
-		case <-due:
-			_, _ = fmt.Fprintln(input, w)
-		case <-f.stopping:
-		}
-	}
-	sendWhen(f.polling, pollWord)
-	<-f.stopping
-	_, _ = fmt.Fprintln(input, f.lastWord)
+	_, _ = io.WriteString(input, control.Orders{End: f.ending}.Line())
 }

@@ -10,10 +10,11 @@
 //	agent:     listening HOST RESERVATION   the ports that it has opened, and its networks
 //	launcher:  PARCEL                       once most hosts listen: the description's key and size; to a seed, all of it
 //	agent:     ready HOST                   or: failed HOST REASON
-//	launcher:  stop
+//	launcher:  ORDERS                       whenever they change; the last begin with "stop"
+//	agent:     state HOST STATE             whenever it changes
 //
-// If its input ends without "stop", the agent serves until its host's ranks have
-// ended. So no cache outlives its job, and a broken connection takes none from running ranks.
+// Package control has the orders and states. If its input ends without "stop", the agent serves until no host has ranks
+// or a launcher. So no cache outlives its job, and a broken connection takes none from running ranks.
 //
 // [Start] is the launcher's side, and [Agent.Run] the agent's. [Cache.Command] then rewrites
 // the user's command line, so that each rank starts through `treecache exec`.

@@ -17,6 +17,9 @@ import (
 	"time"
 	"unicode"
 
+	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/desk"
+	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
@@ -73,15 +76,11 @@ type Fleet struct {
 	claim      *scratch.Claim
 	reserved   []*scratch.Claim // see reserve
 	tracker    *tracker
-	verdict    *verdict
-	runs       runDesk
-	bulletin   bulletin
+	desk       *desk.Desk
+	pieces     sync.Map // each host's *control.Pieces, which mu guards
 	steps      *ownSteps
 	command    []string // see Options
-	nodeHosts  []string // each node's
-	allWrapped bool     // see wrapsAll; poll clears it if ranks may have launched others
-	// late are the hosts that were not ready when the command could start.
-	late []string
+	allWrapped bool     // see wrapsAll
 
 	// prefixClaim is set if the launch has asked for a centre's prefix, and got it.
 	prefixClaim *listener.Claim
@@ -92,8 +91,7 @@ type Fleet struct {
 	described chan struct{}
 
 	serving  atomic.Bool        // Start has returned
-	polling  chan struct{}      // closed when agents are to answer a poll
-	lastWord word               // set before stopping is closed
+	ending   control.Ending     // set before stopping is closed
 	stopping chan struct{}      // closed when agents are to end
 	kill     context.CancelFunc // ends the commands that run them
 	ended    chan struct{}      // closed when those have all ended
@@ -142,12 +140,18 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, transport: shells{}, hosts: a.Names(), tracker: newTracker(a.Names()), notify: o.Notify,
-		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
+		pass: rand.Text(), steps: &ownSteps{numbers: map[int]bool{}},
 		command: o.Command, allWrapped: wrapsAll(o.Command),
-		described: make(chan struct{}), polling: make(chan struct{}),
-		stopping: make(chan struct{}), ended: make(chan struct{}),
+		described: make(chan struct{}),
+		stopping:  make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI, f.Namespaced = spec.MPIDaemons, len(spec.InPlace) > 0
+	network, err := listener.NewNetwork(spec.Key)
+	if err != nil {
+		return nil, err
+	}
+	relayOf := func(place int) string { return f.relaysOf(f.hosts[place : place+1])[0] }
+	f.desk = desk.New(f, &control.Tree{Dial: dialAgent(network, f.pass, relayOf)}, f.hosts, len(o.Command) > 0)
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -157,7 +161,7 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	}
 	f.sha256 = fmt.Sprintf("%x", sha256.Sum256(f.executable))
 	if f.claim, err = scratch.Make(f.launcherDir()); err == nil {
-		err = cmp.Or(f.makeShims(self), f.takeRuns())
+		err = cmp.Or(f.makeShims(self), f.desk.ServeRuns(f.launcherDir()))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--tmp-dir: %w", err)
@@ -183,6 +187,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
 	f.settings.AllWrapped = f.allWrapped
+	f.desk.Note(func(j *verdict.Job) { j.Wraps = f.allWrapped })
 	f.settings.complete(f.allocation.Hosts)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))
 	f.kill = kill
@@ -217,8 +222,9 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	if err := cmp.Or(err, f.checkBrokenHosts()); err != nil {
 		return err
 	}
-	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	if err := f.describe(description{spec, f.nodeHosts, place, f.Cache, f.allocation.Launcher(), f.hosts, f.relaysOf(f.hosts), o.Installed}); err != nil {
+	var nodeHosts []string
+	spec.Nodes, nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
+	if err := f.describe(description{spec, nodeHosts, place, f.Cache, f.allocation.Launcher(), f.hosts, f.relaysOf(f.hosts), o.Installed, f.batchJob()}); err != nil {
 		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)
@@ -232,15 +238,17 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	f.serving.Store(true)
 	if !f.allWrapped && len(f.command) > 0 {
-		go f.announceUse()
+		go f.desk.AnnounceUse()
 	}
-	if _, f.late = f.tracker.partition(ready); len(f.late) > 0 {
+	_, late := f.tracker.partition(ready)
+	f.desk.Begin(f.Prefix, late)
+	if len(late) > 0 {
 		f.Partial = true
 		hope := ""
-		if _, pending := f.tracker.sift(f.late, ready); pending > 0 {
+		if _, pending := f.tracker.sift(late, ready); pending > 0 {
 			hope = ", which may still join"
 		}
-		f.notify("going on without %d of %d hosts%s: %s", len(f.late), len(f.hosts), hope, f.tracker.explain(ready))
+		f.notify("going on without %d of %d hosts%s: %s", len(late), len(f.hosts), hope, f.tracker.explain(ready))
 	}
 	return nil
 }
@@ -282,7 +290,7 @@ func whyTemporary(a Allocation, parent string) string {
 func (f *Fleet) await(ctx context.Context, goal stage) error {
 	for notice := time.Now().Add(noticeEvery); ; {
 		done, err := f.tracker.canProceed(goal, time.Now())
-		if f.verdict.harm() != nil {
+		if f.desk.IsHarmed() {
 			return errors.New("no rank was started") // Stop says why
 		}
 		if err == nil && ctx.Err() != nil { // the tracker's own error names the hosts already

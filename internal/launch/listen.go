@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/contact"
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
@@ -54,7 +56,7 @@ type server struct {
 	own      ownStart
 	agents   fanout.Server[agentRequest]
 	handover *handover.Server
-	vigil    *listener.Vigil
+	tree     *control.Tree
 	// record is nil on all hosts but one.
 	record *recorder
 	// running has each agent's directory, by its *os.Process.
@@ -78,7 +80,7 @@ func Listen(helper *rpc.Listener, version string) (err error) {
 	if s.site, err = newSite(s.job); err != nil {
 		return err
 	}
-	s.record, s.vigil = s.newRecorder(version), s.newVigil()
+	s.record, s.tree = s.newRecorder(version), s.newTree()
 	s.agents.Dial, s.agents.Run = s.sendOrder, s.serveAgent
 	if slices.Contains(listener.Voters(s.hosts.Names()), s.job.Host) {
 		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
@@ -114,7 +116,7 @@ func (s *server) killAgents() {
 	for agent, dir := range s.running.Range {
 		_ = agent.(*os.Process).Kill() // it may have ended
 		clearing.Go(func() {
-			within(dyingTime, func() bool {
+			control.Await(dyingTime, func() bool {
 				scratch.Discard(dir.(string))
 				return owned.Private(dir.(string)) != nil
 			})
@@ -142,12 +144,13 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 		dir := r.Rejoin.Dir
 		_, _ = fmt.Fprintln(c, tagOf(dir).line(message{reachable, s.job.Host, ""}))
 		if owned.Private(dir) == nil {
-			_ = Rejoin(dir, r.Rejoin.Text, c)
+			_ = contact.Rejoin(dir, strings.NewReader(r.Rejoin.Text+"\n"), c)
 		}
-		if file := filepath.Join(newsDir(dir), newsFile); owned.Private(newsDir(dir)) == nil {
-			news, _ := os.ReadFile(file)
-			_, _ = c.Write(news)
-			_, _ = os.Remove(file), os.Remove(newsDir(dir))
+		if left := contact.LeftDir(dir); owned.Private(left) == nil {
+			file := filepath.Join(left, contact.File)
+			state, _ := os.ReadFile(file)
+			_, _ = c.Write(state)
+			_, _ = os.Remove(file), os.Remove(left)
 		}
 	case r.Describe != nil:
 		answer := replyOf(s.describe(ctx, *r.Describe))
@@ -163,8 +166,8 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 	case r.Halt != nil:
 		s.job.Halt(r.Halt.Reason)
 		_ = c.Send(true)
-	case r.Ended != 0:
-		s.vigil.Serve(c, r.Ended)
+	case r.Tree:
+		s.tree.Serve(c)
 	case r.Join:
 		s.becomeDue()
 		_ = c.Send(true)
@@ -345,7 +348,7 @@ func Tidy() error {
 	var stopping sync.WaitGroup
 	for _, dir := range agentDirs() {
 		stopping.Go(func() {
-			_ = Rejoin(dir, string(stopWord), io.Discard) // it may have ended by itself
+			_ = contact.Rejoin(dir, strings.NewReader(control.EndMark+"\n"), io.Discard) // it may have ended by itself
 			scratch.Discard(dir)
 			scratch.Discard(Cache{Dir: dir}.launcherDir())
 			scratch.Sweep(filepath.Dir(dir))

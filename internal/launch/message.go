@@ -19,6 +19,11 @@ const (
 	listening stage = "listening" // its agent has opened its ports, and waits for the job's description
 	ready     stage = "ready"     // ranks may start
 	failed    stage = "failed"
+
+	// These are no stages. harmed says that the job must fail, and why. It is for what happens outside an agent's control.State.
+	harmed stage = "harmed"
+	// inState has a piece of that.
+	inState stage = "state"
 )
 
 // A tag marks a launch's messages, among whatever else a scheduler, a login script or a node prints. It is

@@ -10,30 +10,14 @@ import (
 	"sync"
 )
 
-// A wrapped rank can launch workers of its own, which nothing wraps. On a host with no cache they leave no trace. But elsewhere
-// they show as use of a mount that has had no rank, and under Slurm, which numbers a job's steps in order, as numbers that the launch cannot account for.
-
-// workersMayHaveMissed reports whether ranks may have launched workers on a host that had no cache for them. That is one
-// whose cache is absent at the end, if the caller has found any, or a late one. It drops from f.late those that have had ranks.
-func (f *Fleet) workersMayHaveMissed(absent bool) bool {
-	if f.late = f.verdict.rankless(f.late); !absent && len(f.late) == 0 {
-		return false
-	}
-	if f.onSite() { // where only a tree in place can leave a gap, and no step of the launch's own shows where the user's began
-		return true
-	}
-	return len(f.verdict.rankless(f.verdict.usedHosts())) > 0 || absent && f.mayHaveNested(f.verdict.heard())
-}
+// Slurm numbers a job's steps in order. So a step that a rank has started shows as a number that the launch cannot account for.
 
 // stepVariable gives a task the number of its step.
 const stepVariable = "SLURM_STEP_ID"
 
 // ownSteps holds the steps that a launch has started for itself. One that has never answered is taken for the user's.
 type ownSteps struct {
-	// beating starts Fleet.beat.
-	beating sync.Once
-
-	mu      sync.Mutex // guards the rest
+	mu      sync.Mutex // guards numbers
 	numbers map[int]bool
 }
 
@@ -54,8 +38,8 @@ func (s *ownSteps) othersBefore(next int) int {
 	return next - slices.Min(append(earlier, next)) - len(earlier)
 }
 
-// mayHaveNested reports whether Slurm may have run more steps than the command's own. It asks one of the hosts that are up.
-func (f *Fleet) mayHaveNested(up []string) bool {
+// RanOtherSteps is for desk.Launch.
+func (f *Fleet) RanOtherSteps(up []string) bool {
 	if !f.allocation.InSteps() || len(up) == 0 {
 		return false
 	} else if _, hasSteps := f.transport.(shells); !hasSteps {

@@ -43,7 +43,7 @@ const wrapEachStep = "put `treecache run --` directly before each srun or mpiexe
 
 // checkBrokenHosts refuses a command whose ranks need not be wrapped if a host is known to be up without its cache, since the job would fail at its end.
 func (f *Fleet) checkBrokenHosts() error {
-	if gap := f.verdict.firstGap(); gap != "" && !f.allWrapped {
+	if gap := f.desk.Job().Gap(); gap != "" && !f.allWrapped {
 		return fmt.Errorf("%s, and this command could use the prefix there; leave that host out of the job, or %s", gap, wrapEachStep)
 	}
 	return nil

@@ -3,7 +3,6 @@ package launch
 import (
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/site/handover"
-	"kestrel.example/treecache/internal/site/listener"
 )
 
 // A request opens each connection to a listener. It has one field set.
@@ -18,15 +17,15 @@ type request struct {
 	Handover *handover.Request
 	// Question is answered by a reply.
 	Question *question
-	// Rejoin is answered by the agent's lines. Its Text is the last word.
+	// Rejoin is answered by the agent's lines. Its Text is a line of orders.
 	Rejoin *question
 	// Describe asks for the job's own cache, and Start has a voter start that if there is none. The
 	// reply has an ownCache, or is empty if the caller should ask again.
 	Describe, Start *FirstUse
 	// Join says that the job's own cache has begun without this host. It is answered by true.
 	Join bool
-	// Ended leaves the connection to the listener's vigil.
-	Ended listener.Span
+	// Tree leaves the connection to the listener's control.Tree.
+	Tree bool
 	// Note is for the job's record, as in NoteInRecord. It is answered by true.
 	Note *note
 	// Halt is for rpc.Job.Halt. It is answered by true.

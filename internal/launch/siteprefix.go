@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/handover"
@@ -102,16 +104,15 @@ func (f *Fleet) takeSitePrefix(spec *job.Spec) {
 	for _, dir := range spec.Relocation().Dirs() {
 		f.Software = f.Software || !job.WithinAny(dir, f.Covered)
 	}
-	f.verdict.mu.Lock()
-	defer f.verdict.mu.Unlock()
-	f.verdict.callsWait = len(f.Covered) == 0 // until it is covered, a tree is live storage
+	f.desk.Note(func(j *verdict.Job) { j.OnSite, j.Covers = true, len(f.Covered) > 0 })
 }
 
 // giveBack ends such a launch. If its hosts do not agree to within patience, its steward goes on trying.
-func (f *Fleet) giveBack(last word, patience time.Duration) error {
-	silent, began := f.poll(), time.Now()
+func (f *Fleet) giveBack(ending control.Ending, patience time.Duration) error {
+	f.desk.Poll()
+	began := time.Now()
 	f.awaitLeftovers()
-	f.dismiss(silent, last)
+	f.dismiss(ending)
 	for end := time.Now().Add(max(patience-time.Since(began), exitGrace)); ; time.Sleep(exitGrace / 5) {
 		if objection := handover.Finish(idOf(f.Dir)); objection == nil {
 			f.awaitAgents()
@@ -136,19 +137,11 @@ func (f *Fleet) tenancy(spec *job.Spec, own string) handover.Tenancy {
 	return t
 }
 
-// within waits until done is true, or for limit.
-func within(limit time.Duration, done func() bool) {
-	for began := time.Now(); !done() && time.Since(began) <= limit; {
-		time.Sleep(pollEvery)
-	}
-}
-
 // finishedFile appears in a host's directory when its cache only serves what the launch has left running.
 const finishedFile = "finished"
 
-func (c *contact) finish() {
-	_ = os.Symlink("the launch", filepath.Join(c.dir, finishedFile)) // that needs no room on the disk
-	c.dismissed.Store(true)
+func (a *agent) finish() {
+	_ = os.Symlink("the launch", filepath.Join(a.Dir, finishedFile)) // that needs no room on the disk
 }
 
 // IsOver reports whether the launch of c has finished, so that a new `run` or `start` is outside it.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/launch/hosts"
 )
 
@@ -83,10 +85,6 @@ func (f *Fleet) hear(output io.Reader, r *hosts.Roll) (why string, err error) {
 		line, err = lines.ReadString('\n')
 		line = strings.TrimSpace(line)
 		if m, ok := tagOf(f.Dir).parse(line); ok {
-			if m.stage == signalled {
-				f.steps.beating.Do(func() { go f.beat() })
-				continue
-			}
 			f.handle(m)
 			if m.stage == reachable {
 				f.steps.note(m.detail)
@@ -128,13 +126,20 @@ func (f *Fleet) track(m message) (lost bool) {
 // handle acts on a host's message.
 func (f *Fleet) handle(m message) {
 	switch {
+	case m.stage == inState:
+		pieces, _ := f.pieces.LoadOrStore(m.host, new(control.Pieces))
+		f.hearState(m, pieces.(*control.Pieces))
+		return
+	case m.stage == harmed:
+		f.desk.Note(func(j *verdict.Job) { j.Harm = cmp.Or(j.Harm, m.host+": "+m.detail) })
+		return
 	case f.isStopping():
 	case m.stage == failed: // only a host that is up can say so
-		f.verdict.noteGap(m.host, upWithoutCache+" ("+m.detail+")")
-	case m.stage == ready && f.serving.Load() && !f.settings.AllWrapped:
-		f.verdict.noteGap(m.host, joinedLate)
+		f.desk.NoteHost(m.host, func(h *verdict.Host) { h.WasBare, h.Reason = true, cmp.Or(h.Reason, m.detail) })
+	case m.stage == ready:
+		f.desk.NoteHost(m.host, func(h *verdict.Host) { h.Ready = true })
 	}
-	if f.judge(m) || !f.track(m) {
+	if !f.track(m) {
 		return
 	}
 	const mostUnclean = 10
@@ -145,14 +150,16 @@ func (f *Fleet) handle(m message) {
 	}
 }
 
-func (f *Fleet) isStopping() bool {
-	select {
-	case <-f.stopping:
-		return true
-	default:
-		return false
+func (f *Fleet) hearState(m message, pieces *control.Pieces) {
+	f.mu.Lock()
+	s, whole := pieces.Add(m.detail)
+	f.mu.Unlock()
+	if whole {
+		f.desk.Hear(m.host, s)
 	}
 }
+
+func (f *Fleet) isStopping() bool { return isClosed(f.stopping) }
 
 // forward shows the user what a host has said.
 func (f *Fleet) forward(line string) {

@@ -4,11 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/control/desk"
 )
 
 // The agent of a silent host is stopped just before the others, and its remote shell then ends.
 func TestOnlyAnAgentsOwnWordMakesItsEndUnclean(t *testing.T) {
-	f := &Fleet{Cache: Cache{Dir: t.TempDir()}, tracker: newTracker([]string{"silent", "full"}), verdict: newVerdict(), stopping: make(chan struct{})}
+	hosts := []string{"silent", "full"}
+	f := &Fleet{Cache: Cache{Dir: t.TempDir()}, tracker: newTracker(hosts), desk: desk.New(nil, nil, hosts, true), stopping: make(chan struct{})}
 	f.serving.Store(true)
 	f.notify = func(string, ...any) { close(f.stopping) }
 	f.markFailed([]string{"silent"}, "ssh ended")

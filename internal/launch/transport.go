@@ -12,8 +12,8 @@ type transport interface {
 	deploy(ctx context.Context, f *Fleet, seeds, hosts []string)
 	// ask returns what a subcommand, such as SummaryCommand, prints about the launch on a host.
 	ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error)
-	// rejoin gives a silent host's agent its last word. It returns a line if the host is up, and then all of its news.
-	rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte)
+	// rejoin gives a silent host's agent a line of orders. It returns a line if the host is up, and then the host's states.
+	rejoin(ctx context.Context, f *Fleet, host, orders string) (lines []byte)
 }
 
 // shells is the transport that needs nothing of ours on the hosts.

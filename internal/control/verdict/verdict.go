@@ -155,3 +155,6 @@ func (j Job) missedFiles(gap string) error {
 	}
 	return fmt.Errorf(Failed+"%s, so a command that used %q there may have taken its files for missing", gap, j.Prefix)
 }
+
+// NeedsWordFrom reports whether the job may fail for h's silence alone.
+func (j Job) NeedsWordFrom(h Host) bool { return h.Occupied || h.Used && (!j.Wraps || !h.HadRanks) }

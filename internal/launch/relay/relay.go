@@ -15,6 +15,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/cache/transport/preauth"
@@ -25,7 +26,7 @@ const (
 	askAbout   = "about"   // an about, as JSON
 	askProgram = "program" // followed by how many bytes of it the asker has
 	askJob     = "job"     // it is answered once the host has the description
-	askRanks   = "ranks"   // the age of a sighting if the host is lingering, or else attended
+	askShared  = "shared"  // see Share
 )
 
 const (
@@ -53,7 +54,7 @@ type Relay struct {
 	// sending has a value for each copy of the program that is on its way.
 	sending chan struct{}
 
-	ranks sighting
+	shared atomic.Pointer[func(net.Conn)]
 }
 
 // about is what a relay says of its host.
@@ -90,12 +91,8 @@ func (r *Relay) answer(conn net.Conn, request string) {
 		if offset, err := strconv.ParseInt(detail, 10, 64); err == nil {
 			r.sendProgram(conn, offset)
 		}
-	case askRanks:
-		if age, ok := r.ranks.age(); ok {
-			_, _ = io.WriteString(conn, age.String())
-		} else {
-			_, _ = io.WriteString(conn, attended)
-		}
+	case askShared:
+		r.handOver(conn)
 	case askJob:
 		select {
 		case <-r.hasJob:

@@ -55,6 +55,16 @@ type Conn struct {
 	decoder *gob.Decoder
 }
 
+// Client proves the key over conn, which it closes if that fails.
+func (n Network) Client(ctx context.Context, conn net.Conn) (*Conn, error) {
+	return handshake(ctx, tls.Client(conn, n.tls))
+}
+
+// Server is the other end of Client.
+func (n Network) Server(conn net.Conn) (*Conn, error) {
+	return handshake(context.Background(), tls.Server(conn, n.tls))
+}
+
 func handshake(ctx context.Context, session *tls.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, AnswerTime)
 	defer cancel()
@@ -97,7 +107,7 @@ func (n Network) Listen() (l net.Listener, err error) {
 // Serve calls handle, on a goroutine of its own, for each caller that proves the key, until l is closed.
 func (n Network) Serve(l net.Listener, handle func(*Conn)) {
 	preauth.Serve(l, func(conn net.Conn, proved func()) {
-		if c, err := handshake(context.Background(), tls.Server(conn, n.tls)); err == nil {
+		if c, err := n.Server(conn); err == nil {
 			defer c.Close()
 			proved()
 			handle(c)
@@ -114,7 +124,7 @@ func (n Network) Dial(ctx context.Context, address string) (*Conn, error) {
 			return nil, err // the host is out of reach
 		} else if err == nil {
 			var c *Conn
-			if c, err = handshake(ctx, tls.Client(conn, n.tls)); err == nil {
+			if c, err = n.Client(ctx, conn); err == nil {
 				return c, nil
 			}
 		}

@@ -1,0 +1,77 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/site/listener"
+)
+
+// A launch's agents form a control.Tree by way of their relays. A site's listeners form one too, for the end of the job.
+
+// lingerGrace is the control.Watch.Grace of agents, if there are several.
+const lingerGrace = 3 * time.Second
+
+// dialAgent returns a control.Tree.Dial.
+func dialAgent(network listener.Network, pass string, relayOf func(place int) string) func(context.Context, int) (control.Conn, error) {
+	return func(ctx context.Context, place int) (control.Conn, error) {
+		conn, err := relay.Dial(ctx, relayOf(place), pass)
+		if err != nil {
+			return nil, err
+		}
+		return network.Client(ctx, conn)
+	}
+}
+
+// joinTree begins to answer the other agents.
+func (a *agent) joinTree(r *relay.Relay, pass string, desc *description) (*control.Tree, error) {
+	network, err := listener.NewNetwork(desc.Spec.Key)
+	if err != nil {
+		return nil, err
+	}
+	tree := &control.Tree{
+		Dial:  dialAgent(network, pass, func(place int) string { return desc.Relays[place] }),
+		Hosts: len(desc.Relays), Own: a.launcher.Place, State: a.launcher.StateAt, End: a.launcher.End,
+	}
+	r.Share(func(conn net.Conn) {
+		if c, err := network.Server(conn); err == nil {
+			tree.Serve(c)
+		}
+	})
+	return tree, nil
+}
+
+func (s *server) newTree() *control.Tree {
+	names := s.hosts.Names()
+	var addresses sync.Map
+	dial := func(ctx context.Context, place int) (control.Conn, error) {
+		name := names[place]
+		address, _ := addresses.LoadOrStore(name, sync.OnceValue(func() string { return s.locate(ctx, name).Address(name) }))
+		c, err := s.Dial(ctx, address.(func() string)())
+		if err != nil {
+			return nil, err
+		}
+		if err := c.Send(request{Tree: true}); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		return c, nil
+	}
+	return &control.Tree{Dial: dial, Hosts: len(names), Own: slices.Index(names, s.job.Host)}
+}
+
+// outlastRanks keeps this host's nodes, if it has any, until the job has ended on every host or the scheduler has killed its ranks.
+// A scheduler ends a job host by host, but a rank that is still saving its work needs the other hosts' nodes.
+func (s *server) outlastRanks(killWait time.Duration) {
+	if len(agentDirs()) > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), killWait)
+		defer cancel()
+		never := func() bool { return false }
+		s.tree.Linger(ctx, control.Watch{IsAttended: never, IsDismissed: never, HasRanks: never})
+	}
+}
