@@ -100,23 +100,19 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 		earlier = append(earlier, item.Page{Names: sorted})
 		return names
 	}
-	publish := func(pages []item.Answer) error {
-		for _, page := range pages {
-			if err := r.publishPage(item.ListingOf(f.key.Path, f.page), page); err != nil {
-				return err
-			}
-			f.page++
-		}
-		return nil
-	}
 
 	// A directory that shows only now how huge it is gets an empty first page, so that lookups do not wait for the rest.
 	huge := storage.IsHuge(f.base) || len(earlier) > 0 && earlier[0].MarksHuge()
 	var failed error
 	emit := func(run item.Dirents, reached storage.Bookmark) error {
-		if run = unseen(run); len(run) > 0 || !huge {
-			huge, failed = true, publish(run.Pages(false))
+		var pages []item.Answer
+		if !huge {
+			huge, pages = true, item.Dirents(nil).Pages(false)
 		}
+		if run = unseen(run); len(run) > 0 {
+			pages = append(pages, run.Pages(false)...)
+		}
+		failed = r.publishPages(f, pages)
 		if failed == nil {
 			failed = r.Ledger.Put(r.id(bookmarkOf(f.key.Path)), wire.Writer(nil).Int(reached.Offset).Text(reached.Name))
 		}
@@ -133,19 +129,28 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 		return item.Answer{}, cmp.Or(failed, err)
 	}
 	pages := unseen(names).Pages(true)
-	return pages[len(pages)-1], publish(pages[:len(pages)-1])
+	return pages[len(pages)-1], r.publishPages(f, pages[:len(pages)-1])
 }
 
-// publishPage publishes and caches a page that later ones build on. It fails if
-// another root has published a different one meanwhile.
-func (r *Root) publishPage(key item.Key, page item.Answer) error {
-	value := encodePublished(page)
-	first, err := r.Ledger.Publish(r.ctx, r.id(key), value)
-	if err != nil {
-		return err
+// publishPages publishes f's next pages, which later ones build on. It fails if another root has published a different one
+// meanwhile. None is cached before all are published, so that the lookups which have waited for the first find their rows.
+func (r *Root) publishPages(f *fetch, pages []item.Answer) error {
+	keyOf := func(i int) item.Key { return item.ListingOf(f.key.Path, f.page+uint32(i)) }
+	for i, page := range pages {
+		value := encodePublished(page)
+		first, err := r.Ledger.Publish(r.ctx, r.id(keyOf(i)), value)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(first, value) {
+			return ledger.ErrConflict
+		}
 	}
-	if !bytes.Equal(first, value) {
-		return ledger.ErrConflict
+	for i, page := range pages {
+		if err := r.cache(keyOf(i), page); err != nil {
+			return err
+		}
 	}
-	return r.cache(key, page)
+	f.page += uint32(len(pages))
+	return nil
 }

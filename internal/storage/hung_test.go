@@ -60,7 +60,7 @@ func TestOnlyALongListingThatIsSlowInComingCountsAsHuge(t *testing.T) {
 	s.write("short/a", "")
 	j := s.start()
 	isMarked := func(dir string, every time.Duration) (marked bool) {
-		emit := func(run item.Dirents, _ Bookmark) error { marked = marked || len(run) == 0; return nil }
+		emit := func(item.Dirents, Bookmark) error { marked = true; return nil }
 		_, err := j.ListingInRuns(t.Context(), j.abs(dir), j.stat(dir), Runs{Emit: emit, Every: every, OnlyIfMany: true})
 		require.NoError(t, err)
 		return marked

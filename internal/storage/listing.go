@@ -41,7 +41,7 @@ type Runs struct {
 	Every time.Duration
 	// From, if set, lets the listing leave out the names before it.
 	From Bookmark
-	// OnlyIfMany puts runs off until there are ManyNames, or slowNames have taken twice Every. Emit is then first given none.
+	// OnlyIfMany puts runs off until there are ManyNames, or slowNames have taken twice Every.
 	OnlyIfMany bool
 	// Wanted is as for ListingFor.
 	Wanted []string
@@ -163,10 +163,7 @@ func (l *lister) unchanged(h *handle, st stat) error {
 func (l *lister) flush(h *handle) error {
 	isSlow := l.Every > 0 && len(l.names) >= slowNames && time.Since(l.emitted) >= 2*l.Every
 	if l.OnlyIfMany && (len(l.names) >= ManyNames || isSlow) {
-		l.OnlyIfMany = false
-		if err := l.Emit(nil, Bookmark{}); err != nil {
-			return hopeless{err}
-		}
+		l.OnlyIfMany, l.emitted = false, time.Time{}
 	}
 	if l.Emit == nil || l.OnlyIfMany || l.complete || time.Since(l.emitted) < l.Every {
 		return nil
