@@ -77,7 +77,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a centre's snapshot as segments of the memory | a first launch reads no content, and is never stale; time not measured | `TestACentresSnapshotIsCheckedFileByFile`, `TestACentresSnapshotDoesNotServeWhatHadJustChanged` | [scribe](scribe.md) |
 | the root replays the trace | not measured alone | `TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor` | [keeping-storage-busy](keeping-storage-busy.md) |
 | the roster of what all nodes used | second launch of `mixed` on 4 nodes: 3,900 operations for 6,300 | `TestOnlyAJobOfSeveralNodesFollowsWhatAllOfThemUsed` | [keeping-storage-busy](keeping-storage-busy.md) |
-| lanes for stats | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes` | [keeping-storage-busy](keeping-storage-busy.md) |
+| one stat of a directory at a time | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherUnlessARankWaits` | [keeping-storage-busy](keeping-storage-busy.md) |
 | no early listing of packages when there is a trace | 435 operations become under 50 on an uncompiled venv of 200 packages | `TestALaterLaunchProvesOnlyWhatItsProgramUses` | [keeping-storage-busy](keeping-storage-busy.md) |
 | early listing of uncompiled packages, with no trace | no error when they are compiled mid-job | `TestCompilingAVenvDuringTheJobBreaksNoImport` | [pins-at-planning](pins-at-planning.md) |
 | the backlog: idle bytes bounded by what keepers confirm in a second | with 64 calls, full first launch: storage done at 75.5 s for 88 | `TestIdleChunksMayBeAsManyAsReplicasConfirmInASecond`, `TestAPreloadGoesNoFasterThanReplicasTakeIt` | [keeping-storage-busy](keeping-storage-busy.md) |

@@ -790,13 +790,14 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core-case-twin-miss-gives-estale`](core-case-twin-miss-gives-estale.md) | After an editor saved `Makefile`, the missing name `makefile` gave `ESTALE` |
 | fixed | [`core-directory-replaced-by-link-gives-eio`](core-directory-replaced-by-link-gives-eio.md) | On FUSE, files below a directory that gave way to a symlink gave `EIO` after 10 s |
 | fixed | [`core-earlier-calls-use-up-deadline`](core-earlier-calls-use-up-deadline.md) | On slow storage, a rank that went down a tree got `EIO` from a call that had waited only 3 s |
-| open | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
+| limit | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
 | fixed | [`core-listing-above-mounts-omits-links`](core-listing-above-mounts-omits-links.md) | On several machines, the listing of a local directory above storage lacked its symlinks into storage |
 | fixed | [`core-local-denial-is-kept`](core-local-denial-is-kept.md) | On a local disk, a wrong denial of one second lasted for the rest of the job |
 | fixed | [`core-long-deadline-delays-retry`](core-long-deadline-delays-retry.md) | With a long `--deadline`, a storage error of one second stalled a read for minutes |
 | fixed | [`core-long-walk-passes-deadline`](core-long-walk-passes-deadline.md) | On slow storage, one `execve` of a script, or one `open` of a path with `..`, passed the deadline |
-| open | [`core-lookup-waits-for-long-listing`](core-lookup-waits-for-long-listing.md) | On storage that takes 150 ms for a call, opening one file in a directory of 30,000 gives EIO |
-| open | [`core-one-hung-name-blocks-directory`](core-one-hung-name-blocks-directory.md) | On FUSE storage, one hung subdirectory that no rank names makes its healthy neighbours give EIO, and blocks the job's own output beside it |
+| fixed | [`core-lookup-waits-for-long-listing`](core-lookup-waits-for-long-listing.md) | On storage that takes 150 ms for a call, opening one file in a directory of 30,000 gives EIO |
+| fixed | [`core-one-hung-name-blocks-directory`](core-one-hung-name-blocks-directory.md) | On FUSE storage, one hung subdirectory that no rank names makes its healthy neighbours give EIO, and blocks the job's own output beside it |
+| limit | [`hung-name-blocks-output`](hung-name-blocks-output.md) | On FUSE storage, a guess at a subdirectory that hangs blocks the job's own output beside it |
 | fixed | [`core-prefetch-takes-only-fetch`](core-prefetch-takes-only-fetch.md) | With `--max-fetches 1`, read-ahead uses the only fetch of bytes that no rank has read, and their first read gives EIO |
 | fixed | [`core-preload-on-full-disks-waits`](core-preload-on-full-disks-waits.md) | `--preload` onto nearly full disks fetches the input three times, and then holds the job and blames storage, instead of failing |
 | fixed | [`core-repointed-local-link-mixes`](core-repointed-local-link-mixes.md) | On several machines, a local symlink that was repointed during the job led to the new release |
@@ -837,9 +838,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
 | fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
 | fixed | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
-| open | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
+| fixed | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
 | fixed | [`core-long-name-is-skipped`](core-long-name-is-skipped.md) | A file whose name had over 255 bytes was listed but silently skipped |
-| open | [`core-manifest-check-spends-fetches`](core-manifest-check-spends-fetches.md) | In a huge directory that ranks do not list, `stat` on four nodes uses up the input's fetches, and its first read fails |
+| fixed | [`core-manifest-check-spends-fetches`](core-manifest-check-spends-fetches.md) | In a huge directory that ranks do not list, `stat` on four nodes uses up the input's fetches, and its first read fails |
 | open | [`core-new-root-with-other-mounts-fails`](core-new-root-with-other-mounts-fails.md) | A new root node that mounts storage at another level gives EIO for unchanged files on healthy nodes |
 | open | [`core-other-address-drops-pins`](core-other-address-drops-pins.md) | If the planner mounts storage by another address than the nodes, one new file makes a directory of `--path` give ESTALE |
 | fixed | [`core-other-mount-point-drops-clock-lag`](core-other-mount-point-drops-clock-lag.md) | If nodes mounted storage at another level than the planner, its clock's lag was dropped |
@@ -861,7 +862,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`handover-gate-runs-other-program`](handover-gate-runs-other-program.md) | While `/treecache` was given back, any name in a covered directory looked like a directory |
 | fixed | [`handover-parallel-runs-keep-old-view`](handover-parallel-runs-keep-old-view.md) | After two runs side by side had ended, the next step read the first one's view |
 | fixed | [`handover-vmstat-keeps-old-view`](handover-vmstat-keeps-old-view.md) | A `vmstat` that began after `start` kept its view after `stop` |
-| open | [`hung-demands-block-healthy-files`](hung-demands-block-healthy-files.md) | Once 64 reads that ranks wait for hang together, healthy files of that file system give EIO |
+| fixed | [`hung-demands-block-healthy-files`](hung-demands-block-healthy-files.md) | Once 64 reads that ranks wait for hang together, healthy files of that file system give EIO |
 | open | [`input-third-shuffled-pass-fails`](input-third-shuffled-pass-fails.md) | The third shuffled pass over large input can fail, though the launch says that three are allowed |
 | fixed | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
 | fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |

@@ -1,6 +1,6 @@
 #!/bin/bash
 # On FUSE storage, the lookup of one subdirectory hangs, because the volume behind it is down. No rank ever names it.
-# The root node's prefetch looks it up with linkat, which holds the parent directory's lock. Its healthy neighbours then give EIO.
+# The root node's prefetch looks it up, which holds the parent directory's lock. The rank's own output beside it then waits.
 # Run as root; needs bindfs. Exit 1: the bug shows. 0: all is right. 2: the set-up failed. CONTROL=1: that volume is up.
 [ "$INSIDE" ] || INSIDE=1 exec timeout -k 5 200 unshare --mount --net --pid --fork --kill-child --mount-proc bash "$0" "$@"
 fail() { echo "SET-UP FAILED: $1"; exit 2; }
@@ -18,8 +18,10 @@ cd shared/proj; user timeout 5 cat params input/a >/dev/null || fail 'storage do
 sleep 2
 user /mnt/treecache local --nodes 1 --no-remember -- bash -c 'sleep 2; (echo 1 >result; echo "wrote after $SECONDS s") & cat $0/params $0/input/a; echo "ended after $SECONDS s"' '{treecache}/mnt/shared/proj' >/mnt/job.log 2>&1 & job=$!
 cd /mnt; for _ in {1..900}; do grep -q ended job.log && break; sleep .1; done
-grep -q wrote job.log || echo "the rank's own output file, on storage, is still not created"
+for _ in {1..100}; do grep -q wrote job.log && break; sleep .1; done
+grep -q wrote job.log; blocked=$?
 kill -CONT $volume; wait $job; status=$?; cat job.log
 grep -q 'Input/output error' job.log && { echo "WRONG: healthy files beside a hung name gave EIO, and the job exited $status"; exit 1; }
 [ $status = 0 ] && grep -q healthy job.log || fail 'the job did not run'
-echo 'RIGHT: the healthy files were read'
+[ $blocked = 0 ] || { echo "WRONG: the rank's own output file was not created until the volume came back"; exit 1; }
+echo 'RIGHT: the healthy files were read, and the output was written'
