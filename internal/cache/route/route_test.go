@@ -172,3 +172,19 @@ func TestRequestsThatAreNeverAnsweredDoNotCloseATreesWindow(t *testing.T) {
 	assert.Equal(t, 2*treeWindow, askedAfter(1))
 	assert.Equal(t, mostStuck, askedAfter(30*stuckAfter))
 }
+
+// After a root has stepped back for its link, each item is sought there first by its reader, and then by the new root.
+func TestARankWaitsOnlyAMomentForANodeThatIsKnownToBeSlow(t *testing.T) {
+	s, id := &surroundings{}, item.Salt{}.ID(item.ChunkOf("/file", 0))
+	r := New(Config{Self: 3, Topology: topology.New([]string{"a", "b", "c", "d"}, 2, 1, item.Salt{}), Network: s, Cache: s, Health: health.New(s, func(topology.Node, bool) {})})
+	const slow = 0
+	r.Health.Shun(slow)
+	over := false
+	r.Find(id, []topology.Node{slow}, protocol.Demand, func(bool) { over = true })
+	r.Health.Opened(slow, 1)
+	for !over {
+		r.Health.Tick()
+		r.Tick()
+	}
+	assert.Equal(t, health.Hesitation, r.Health.Now())
+}

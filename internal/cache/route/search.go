@@ -166,7 +166,7 @@ func (r *Router) rethink(s *search, node topology.Node, lost bool) {
 // no overload, so it takes nothing from the budget to seek the item by other means.
 func (r *Router) isInVain(s *search) bool {
 	mayBeQuick := func(node topology.Node) bool { return !r.Health.Shuns(node) }
-	return s.peek.Need&protocol.Demand != 0 && !s.patient && r.Health.Now() >= s.began+health.Doubt &&
+	return s.peek.Need&protocol.Demand != 0 && !s.patient && r.Health.Now() >= s.began+health.Hesitation &&
 		len(s.todo) == 0 && !slices.ContainsFunc(s.pending, mayBeQuick)
 }
 
