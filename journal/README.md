@@ -258,6 +258,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [recovery](recovery.md) | When is a parent lost, and where do its children go? | its detectors |
 | [keepers](keepers.md) | Where does a late rank find an evicted item? | last copies that never give way; uncounted spares |
 | [referrals](referrals.md) | Who serves a shard, so that every node's link is used? | |
+| [waves](waves.md) | What if every rank wants a different file? | |
 | [deputies](deputies.md) | Why did the root connect to most of the job? | |
 | [slow-links](slow-links.md) | How is a link found that is slow, and still answers? | filler from a third node; a check for each child |
 | [bad-root](bad-root.md) | When does a root give way? | |

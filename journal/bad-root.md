@@ -70,6 +70,18 @@ Waits are counted in samples, and none is taken while the root waits for its own
 It was not kept. At 2 Mbit/s an item used all three fetches in two of its runs, against none. And a slow stat is also what busy storage gives, where an earlier hedge is only a second fetch.
 Nor can a hedge reach 5 s on such a link: finding a rival, the grant, the hedge and the election each cross it, behind the root's own reads.
 
+## After the handover
+
+With the root's link capped, it handed over after about 6 s, and the launch then took 3 to 5 s more. A log of each search showed why. An item was sought on the former root for 2 s by its reader, and again by the new root.
+A search now waits 0.6 s for nodes that are known to be slow.
+
+| seconds for 16 ranks to read 128 MiB; jobs of 3 and 8 nodes, on a busy machine | 2 s | 0.6 s |
+|---|---|---|
+| 8 Mbit/s | 7.9, 10.3, 10.3, 13.6 | 6.8, 7.3, 7.4, 7.4, 7.5, 7.7, 10.3 |
+| 2 Mbit/s | 11.3, 14.3, 15.9, 16.1, 18.3, 18.5, 20.7 | 9.4, 11.6, 12.7, 13.6, 14.8, 15.1 |
+
+An item had all three fetches in 6 of these 13 runs, against 4 of 11. **A target of 10 s is missed at 2 Mbit/s.** There the root's own stat took 3 s, which put the first hedge at 8 s. That is the case of the trial above.
+
 ## Wrong guesses
 
 - The search first took any fetch on a former root for a late read. That included one which was itself only searching, so two nodes waited for each other. `TestAHealedJobIsWhole` found it.

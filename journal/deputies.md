@@ -21,6 +21,8 @@ for every node. That was wrong: a slice's proxy may use a proxy too, so requests
 | 10,624 nodes | 299 | 138 |
 | 20,000 nodes | 450 | 181 |
 
+With four ranks a node and 85,000 chunks at 10,624 nodes, the root had 257 links, and another node 439. 200 GB was not simulated.
+
 ## What is left
 
 - When a deputy is lost, the root reaches that row directly, which adds two links for each of its nodes. The last column above also counts dials to lost nodes.

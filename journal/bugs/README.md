@@ -336,6 +336,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
 | limit | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
 | open | [`unheld-job-overloads-storage`](unheld-job-overloads-storage.md) | A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO |
+| limit | [`ranks-part-ways-late`](ranks-part-ways-late.md) | Ranks that start alike, and later all want different files of their software, get `EIO` |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -708,7 +709,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-dead-unused-mount-stops-handover`](review-dead-unused-mount-stops-handover.md) | While an unused file system on `PATH` is down, the root never hands over or hedges, so its own bad mount gives EIO on every node |
 | open | `remounted-root-calls-stay-stuck` | In a job of one node, a directory whose lookup met a hung mount keeps giving `EIO` after storage is mounted afresh |
 | fixed | [`history-survivors-miss-each-others-copies`](history-survivors-miss-each-others-copies.md) | With most nodes down, a rank gets EIO for files that a node beside it has cached |
-| open | `wiped-nodes-forget-ledger` | If the job file's directory cannot be reached, nodes that are wiped and restarted fetch the same file again without limit |
+| fixed | [`wiped-nodes-forget-ledger`](wiped-nodes-forget-ledger.md) | If the job file's directory cannot be reached, nodes that are wiped and restarted fetch the same file again without limit |
 | fixed | [`rebooted-nodes-never-refuse`](rebooted-nodes-never-refuse.md) | After all nodes reboot, only some say "plan a new job", and the others wait with no end |
 
 ### A call is late, or a mount is lost
@@ -916,7 +917,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients-start-exclude-hides-input`](clients-start-exclude-hides-input.md) | After `start --software . --exclude DIR`, a step's walk of its input passes over DIR, and the job exits 0 |
 | fixed | [`denied-root-in-a-stall`](denied-root-in-a-stall.md) | Healthy nodes got `EIO` if storage stalled while it denied reads to the root alone |
 | refused | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
-| open | [`failing-root-in-a-stall`](failing-root-in-a-stall.md) | Healthy nodes get `EIO` if the root node's mount fails while storage stalls for 10 s |
+| fixed | [`failing-root-in-a-stall`](failing-root-in-a-stall.md) | Healthy nodes get `EIO` if the root node's mount fails while storage stalls for 10 s |
 | fixed | [`far-script-run-misses-killed-agent`](far-script-run-misses-killed-agent.md) | After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed |
 | fixed | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
 | fixed | [`handover-ssh-tty-worker-sees-two-views`](handover-ssh-tty-worker-sees-two-views.md) | A worker that `ssh -tt` had started read a second view after `stop` |

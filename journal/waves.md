@@ -1,0 +1,48 @@
+# What if every rank wants a different file?
+
+In a first launch of 38,400 simulated ranks that each chose one of 40,000 files, 14,697 got `EIO` with no fault.
+
+## Where the time goes
+
+It goes to storage. At a tenth of that size, storage did 5,090 operations in the 25 s, and its cap allows 200 a second. So it was never idle, and no order of service and no window in the trees can help.
+Calls that have begun must end within 30 s. The only thing left to choose is when they begin.
+
+| option | verdict |
+|---|---|
+| let a call wait while the queue moves | Not built. It breaks promise 3. |
+| hold ranks until little of the software is left, as for input | Not built. A job that imports a tenth of its environment would wait 45 s for the rest. |
+| release nodes by the start item | Not built. A launcher waits for all nodes to be ready, so no rank would run. |
+| hold later waves for as long as the first reads storage | Not built. The whole of a warm launch would come on top of the cold one. |
+| **ranks wait in `exec`, and each wave is sized by the one before** | Built (`root/waves.go`). |
+
+The first wave has as many readers as storage could give files in half the deadline, by the same wary guess as the hold's. The root then counts the items of software that ranks wait for at once.
+Up to four is a job in step, and the rest start. Otherwise the next wave is scaled to want that many files.
+
+## Results
+
+| simulated: 960 ranks on 60 nodes, 1,000 files, 50 operations a second | launch | storage's time | slowest call |
+|---|---|---|---|
+| one file each | 41.7 s | 41.4 | 5.7 |
+| eight each | 64.2 | 64.1 | 8.2 |
+| ten in step, then one each | 41.3 | 40.8 | 5.9 |
+
+| the same job, in step | together | in waves |
+|---|---|---|
+| 1 file | 0.53 s | 0.71 |
+| 20 files | 1.71 | 1.91 |
+| 200 files | 14.383 | 14.383 |
+
+On real processes, 1,920 readers on 8 nodes chose among 4,000 files at 200 operations a second. All had their file within 29 s, in three waves, and the slowest call took 14.2 s.
+With 1,600 readers among 200 files, the launch took 5.3, 5.7 and 5.3 s, against 5.1, 4.8 and 5.4 before, on a busy machine.
+
+## Wrong guesses
+
+- The root first counted the fetches that had begun as a rank's. A file that was prefetched and then waited for was missed, so ten files in step looked like silence, and all nodes started. It now asks its router.
+- Scaling alone left a job in step with a third wave, which came 2 s late since the second wanted nothing. Hence the rule of four.
+
+## Limits
+
+- [Ranks that part ways after the watch](bugs/ranks-part-ways-late.md) are not helped, and that includes most programs that first import a large package or meet in `MPI_Init`.
+- A job whose first step loads nothing spends 2 s and its waves on that step.
+- There are no waves with a launch memory's order, for a site's automatic cache, or in `treecache local`.
+- The guess goes by the time of a `stat`, so storage that is slow only at reading is overrated, [as for input](bugs/unheld-job-overloads-storage.md).
