@@ -74,31 +74,26 @@ func (c centre) readsOf(t *testing.T, name, ending string) (reads int) {
 	return reads
 }
 
+// byManual runs the manual's submit.sh, for a user whose cache directory is on shared storage.
+const byManual = "XDG_CACHE_HOME=/projects/me/cache bash -e submit.sh\n"
+
 func TestTheManualsFirstJobReadsItsEnvironmentAndCodeOnce(t *testing.T) {
 	ownCores(t, 4)
-	c := followManual(t, smallVenv+copyFromManual(t, "README.md", "Your first job", "job.sh")+"submit job sbatch job.sh")
-	assert.Equal(t, "1\n1\n1\n1\n", c.stdout)
-	assert.Equal(t, 1, c.readsOf(t, "job", "/model.py"))
-	assert.Equal(t, 1, c.readsOf(t, "job", "/train.py"))
-}
-
-func TestTheManualsSubmissionRunsWhatWasInstalledByThenFromASnapshot(t *testing.T) {
-	ownCores(t, 4)
-	c := followManual(t, smallVenv+copyFromManual(t, "docs/recipes.md", "Saving a snapshot at submission", "submit.sh", "job.sh")+`
-submit first ./submit.sh
-echo 'version = 22' >$package
-submit second ./submit.sh`)
-	assert.Equal(t, "1\n1\n1\n1\n22\n22\n22\n22\n", c.stdout)
+	c := followManual(t, smallVenv+copyFromManual(t, "README.md", "Your first job", "job.sh", "submit.sh")+
+		"submit plain sbatch job.sh\nsubmit first "+byManual+"echo 'version = 22' >$package\nsubmit second "+byManual)
+	assert.Equal(t, strings.Repeat("1\n", 8)+strings.Repeat("22\n", 4), c.stdout)
+	assert.Equal(t, 1, c.readsOf(t, "plain", "/model.py"))
+	assert.Equal(t, 1, c.readsOf(t, "plain", "/train.py"))
 	for _, job := range []string{"first", "second"} {
 		assert.Positive(t, c.readsOf(t, job, ".snap"))
 		assert.Zero(t, c.readsOf(t, job, "/model.py"))
+		assert.Equal(t, 1, c.readsOf(t, job, "/train.py"))
 	}
 }
 
 func TestTheManualsSweepRunsEachRateFromASnapshot(t *testing.T) {
 	ownCores(t, 4)
-	c := followManual(t, smallVenv+copyFromManual(t, "docs/recipes.md", "Saving a snapshot at submission", "submit.sh", "job.sh")+
-		copyFromManual(t, "docs/recipes.md", "Job arrays", "job.sh")+"submit sweep ./submit.sh")
+	c := followManual(t, smallVenv+copyFromManual(t, "docs/recipes.md", "Job arrays", "job.sh", "submit.sh")+"submit sweep "+byManual)
 	assert.Equal(t, []string{"1 --rate 0.003", "1 --rate 0.01", "1 --rate 0.03", "1 --rate 0.1"}, c.lines())
 	assert.Positive(t, c.readsOf(t, "sweep", ".snap"))
 	assert.Zero(t, c.readsOf(t, "sweep", "/model.py"))

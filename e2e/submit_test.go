@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,7 +39,7 @@ held none --export=NONE --comment mine >/dev/null
 freeze -- sbatch --quiet --hold <<<$'#!/bin/sh\nsbatch --quiet /shared/ranks.sh child; env -i LAUNCHER= /shared/ranks.sh parent'
 requeued=$(freeze -- sbatch --parsable /shared/requeued.sh)
 record=$(held record); rm $(squeue --noheader --jobs=$record --format=%k | cut -d: -f2)
-me sbatch --quiet --hold /shared/ranks.sh plain
+me sbatch --quiet --hold --array=1 /shared/ranks.sh plain
 versions
 install 2
 held version >/dev/null; rm $(realpath /projects/me/cache/submitted-*/snapshots/env-*.snap)
@@ -57,6 +59,13 @@ forgotten() { [ -z "$(squeue --noheader --states=all)" ]; }
 await forgotten
 freeze -- sbatch --quiet --hold /shared/ranks.sh
 versions
+
+# A save that cannot end submits nothing, and loses nothing.
+store() { find /projects/me/cache -type f -o -type l | sort; squeue --noheader --format=%A; }
+store >/shared/before
+head -c 8M /dev/urandom >../env/large
+(ulimit -f 4096; freeze -- sbatch /shared/ranks.sh 2>&1 | grep -o 'nothing was submitted')
+store | diff /shared/before -
 scancel --user=scientist; cd /shared`, "CENTRE_CONF=MinJobAge=2")
 	assert.Equal(t, `versions: 1
  1 JobHeldUser (null)
@@ -78,7 +87,113 @@ version failed
 status 7
 3 waited
 versions: 1
+nothing was submitted
 `, c.stdout)
 	assert.Equal(t, 2, strings.Count(c.file(t, "logged"), "but that is lost"))
 	assert.Contains(t, c.file(t, "logged"), "has changed since the job was submitted")
+	assert.Equal(t, 1, strings.Count(c.file(t, "logged"), "put `treecache submit --` before"), "only in the plain array")
+}
+
+// At a site, a job that shares its nodes has only the prefix, and one with whole nodes has an automatic cache.
+func TestWithAnInstallationFrozenCodeIsServedOrTheLaunchIsRefused(t *testing.T) {
+	c := inCentre(t, `mkdir fs; install -d -o scientist backing/me{,/work{,/data,/results}}; bindfs backing fs; cd fs/me/work
+`+smallVenv+`env=/shared/fs/me/env
+me() { as-user TREECACHE_MEMORY=/shared/fs/me/cache SBATCH_OUTPUT=/shared/%x.out SBATCH_ERROR=/shared/%x.err PATH=$env/bin:$PATH "$@"; }
+edit() { echo "version = $1" | tee $package >own.py; echo $1 | tee data/n >results/n; }
+printf '#!%s\nimport model; print("child", model.version)\n' $env/bin/python >$env/bin/tool; chmod +x $env/bin/tool
+cat >train.py <<'END'
+import os, sys, model, own
+print(model.version, own.version, *(open(f"{os.path.dirname(__file__)}/{d}/n").read().strip() for d in ("data", "results")), flush=True)
+os.system(" ".join(sys.argv[1:]))
+END
+cat >/shared/job <<'END'
+#!/bin/bash
+treecache run -q --path data -- srun python train.py 'tool; python $(which tool)'
+treecache run -q -- srun --chdir={treecache}$PWD python -c 'import own; print(own.version)'
+treecache run -q -- srun python -m own || echo refused
+treecache run -q -- sh -c 'python train.py' || echo refused
+treecache run -q -- srun /usr/bin/python3 own.py
+eval "$(treecache start -q)"
+mkdir $(echo ../env/lib/python*/site-packages)/later
+treecache run -- srun python train.py
+treecache run -- srun python -m own || echo refused
+treecache stop
+END
+edit 1
+held() { me treecache submit --software . --exclude results -- sbatch --parsable --hold --job-name="$@"; }
+jobs=$(held prefix /shared/job),$(held automatic --exclusive --wrap="srun /treecache$env/bin/python /treecache$PWD/train.py")
+edit 2
+me scontrol release $jobs; await idle; cd /shared; cat prefix.out automatic.out; umount --lazy fs`, "shared-nodes")
+	assert.Equal(t, "1 1 2 2\nchild 1\nchild 1\n1\nrefused\nrefused\n1 1 1 2\nrefused\n1 1 1 2\n", c.stdout, c.file(t, "prefix.err"))
+	assert.Contains(t, c.file(t, "prefix.err"), "--chdir")
+	assert.Contains(t, c.file(t, "prefix.err"), `NOT frozen: "/usr"`)
+}
+
+// mockSchedulers stand in for PBS and Flux: no real PBS server has run these commands. Each submission becomes a file in
+// jobs, which holds its arguments.
+const mockSchedulers = `mkdir bin jobs env env/bin env/conda-meta; cp /bin/cat env/bin/show; echo 0 >last
+cat >bin/qsub <<'END'
+#!/bin/sh
+id=$(($(cat last) + 1)); echo $id | tee last; echo "    Submit_arguments = $*" >jobs/$id
+END
+cat >bin/qstat <<'END'
+#!/bin/sh
+[ "$1" != -B ] || exec echo "Server: mock"
+shift 2; for id; do cat "jobs/${id%'[]'}"; done
+END
+printf '#!/bin/sh\nls jobs\n' >bin/qselect
+cat >bin/flux <<'END'
+#!/bin/sh
+case $1 in
+batch) exec qsub "$@" ;;
+getattr) echo mock ;;
+python) find jobs -type f -exec cat {} + ;;
+config) sed -n "s/.*--conf=$4=//p" jobs/$FLUX_URI ;;
+esac
+END
+chmod +x bin/*
+export PATH=$PWD/env/bin:$PWD/bin:$PATH CONDA_PREFIX=$PWD/env TREECACHE_MEMORY=$PWD/cache
+`
+
+func TestMocksOfPBSAndFluxRunWhatWasFrozen(t *testing.T) {
+	t.Parallel()
+	for submit, job := range map[string]string{"qsub": "PBS_JOBID=$1[3]", "flux batch": "FLUX_URI=$1"} {
+		t.Run(submit, func(t *testing.T) {
+			t.Parallel()
+			out := shell(t, t.TempDir(), "PATH="+filepath.Dir(treecachePath)+":$PATH\n"+mockSchedulers+`
+finish() { env "`+job+`" treecache local --nodes 1 -q -- show {treecache}$PWD/env/word || echo failed; rm jobs/$1; }
+versions() { ls cache/*/snapshots/*/*.snap | wc -l; }
+echo old >env/word
+treecache submit -- `+submit+` job.sh; treecache submit -- `+submit+` job.sh; versions
+echo new >env/word
+`+submit+` job.sh; treecache submit -- `+submit+` job.sh; versions
+rm $(grep -o '/[^ ]*frozen' jobs/2)
+finish 1; finish 2; finish 3
+treecache submit -- `+submit+` job.sh; versions; finish 4`)
+			assert.Equal(t, "1 2 1 3 4 2 old failed new 5 1 new", strings.Join(strings.Fields(out), " "))
+		})
+	}
+}
+
+func TestARealFluxsJobsRunWhatWasFrozenAtTheirSubmission(t *testing.T) {
+	if os.Getenv("CENTRE_FLUX") == "" {
+		t.Skip("needs an installation of flux-core in CENTRE_FLUX")
+	}
+	c := inCentre(t, centreFlux+freezing+`on n1 sh -c 'umount /projects; bindfs /shared/backing /projects'; cd /shared
+influx <<'END'
+cd /projects/me/work; export PATH=/projects/me/env/bin:$PATH TREECACHE_MEMORY=/projects/me/cache
+echo 'treecache run -q -- flux run -N$(flux getattr size) python train.py $1 >>/shared/logs/ran || echo $1 failed >>/shared/logs/ran' >ranks
+batch='flux batch --urgency=hold --output=/shared/logs/{{id}} --wrap'
+treecache submit -- $batch -N2 '--env=-*' --env=PATH sh ranks two
+treecache submit -- $batch -N1 'flux job status $(flux batch -N1 --output=/dev/null --wrap sh ranks child); sh ranks parent'
+rm $(flux job info $(treecache submit -- $batch -N1 sh ranks record) jobspec | grep -o '/projects[^"]*frozen' | head -n 1)
+$batch -N1 sh ranks plain
+echo 'version = 2' >$(echo ../env/lib/python*/site-packages/model.py)
+for job in $(flux jobs --no-header --format={id}); do flux job urgency $job default; done
+flux queue drain
+treecache submit -- $batch -N1 true
+flux cancel --all
+END
+{ ran; versions; } >results`)
+	assert.Equal(t, "1 parent\n1 two\n1 two\n2 child\n2 plain\nrecord failed\nversions: 1\n", c.file(t, "results"))
 }

@@ -23,6 +23,7 @@ import (
 	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // A directory of code with more files or bytes than these surely holds data or output too.
@@ -129,6 +130,9 @@ func (r Request) freeze(ctx context.Context, record *Record, file string) error 
 	}
 	if err != nil {
 		return err
+	}
+	if mounts, _ := storage.ReadMounts(); !software.Servable(mounts)(RealPath(store)) {
+		r.Notify("a job of several nodes will be refused, since %q is not on shared storage; set %s to a directory that is", store, memory.Variable)
 	}
 	record.Versions, r.Storage.Omits = map[string]string{}, record.omits
 	for _, dir := range record.Dirs() {
