@@ -207,6 +207,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |
 | [one-window](one-window.md) | How can one window fill far storage, and yield on busy storage? | |
 | [many-jobs](many-jobs.md) | What do many short jobs cost storage? | |
+| [submit](submit.md) | How does a job find what was frozen for it? | |
 
 ## Fetching ahead
 
