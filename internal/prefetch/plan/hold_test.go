@@ -70,3 +70,36 @@ func TestAHoldLoadsASnapshotWithNoTraceOnlyIfThatIsCheap(t *testing.T) {
 		})
 	}
 }
+
+func TestAHoldLoadsLiveSoftwareWithNoTraceButNotItsInput(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.tree(30)
+		w.files("/sw/data", 10, 100)
+		w.files("/beside", 10, 100)
+		large := w.files("/sw/lib", 1, 3*item.ChunkSize)[0]
+		w.start(job.Spec{Software: []string{"/sw"}, Paths: []string{"/sw/data"}})
+		w.plan.LoadSoftware(w.t.Context(), item.Opening{Input: 4 * heldInput, Room: held.Room}, 0)
+		assert.Len(t, w.stored, 300)
+		assert.Equal(t, 3, w.fetched(item.KindChunk, large))
+		assert.Zero(t, w.stored[large], "the trace must see which parts of it are read")
+		assert.Zero(t, w.fetched(item.KindEntry, "/sw/data/")+w.fetched(item.KindEntry, "/beside"))
+	})
+}
+
+func TestGuessesAtLiveSoftwareCostLessThanTheInput(t *testing.T) {
+	for _, size := range []int64{100, item.ChunkSize, 20 * item.ChunkSize} {
+		inWorld(t, func(w *world) {
+			w.files("/sw/a", 1000, size)
+			w.start(job.Spec{Software: []string{"/sw"}})
+			w.plan.LoadSoftware(w.t.Context(), held, 0)
+			names := int64(w.fetched(item.KindEntry, "/sw/a/"))
+			bytes := int64(w.fetched(item.KindChunk, "/sw/a/")) * item.ChunkSize
+			if size <= item.ChunkSize {
+				bytes = names * size
+			}
+			assert.Positive(t, bytes)
+			assert.LessOrEqual(t, bytes, int64(heldInput/blindShare))
+			assert.LessOrEqual(t, names, int64(heldInput/item.ChunkSize/chunksPerName))
+		})
+	}
+}
