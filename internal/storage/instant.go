@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 const (
@@ -65,7 +67,7 @@ func readClocks(table mountTable, paths, stuck []string, skew time.Duration) clo
 	}
 	readings := make(chan reading, len(pathsOn))
 	for m, names := range pathsOn {
-		go func() { readings <- readClock(m, names, skew) }()
+		go func() { readings <- readClock(table, m, names, skew) }()
 	}
 	limit, cancel := context.WithTimeout(context.Background(), pinLimit)
 	defer cancel()
@@ -98,14 +100,17 @@ type reading struct {
 	flaw             string
 }
 
-// readClock has m stamp a new directory. That changes a directory, so it takes the first on the
-// way to one of paths that the user can write, which other jobs below it have pinned too.
-func readClock(m *mount, paths []string, skew time.Duration) reading {
+// readClock has m stamp a new directory. That changes a directory, so it takes treecache's own, or else
+// the first on the way to one of paths that the user can write, which other jobs below it have pinned too.
+func readClock(table mountTable, m *mount, paths []string, skew time.Duration) reading {
 	r := reading{mount: m, tick: fineTick}
 	if stampsWholeSeconds(paths[0], m) {
 		r.tick = time.Second
 	}
 	if !m.hasOwnClock() {
+		return r
+	}
+	if dir, ok := ownDirOn(table, m); ok && r.probe(dir, skew) {
 		return r
 	}
 	tried := map[string]bool{}
@@ -119,6 +124,16 @@ func readClock(m *mount, paths []string, skew time.Duration) reading {
 		}
 	}
 	return r
+}
+
+// ownDirOn returns treecache's directory in the user's home, if that is on m. A probe there changes nothing that another job reads.
+func ownDirOn(table mountTable, m *mount) (dir string, ok bool) {
+	dir = filepath.Join("/", os.Getenv("HOME"), owned.SecretsDir)
+	if table.covering(dir) != m { // a home on other storage may be stalled
+		return "", false
+	}
+	dir, err := filepath.EvalSymlinks(dir)
+	return dir, err == nil && table.covering(dir) == m
 }
 
 // probe reports whether it could make a directory in dir, and fills r in from its stamp.

@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/sys/owned"
+)
+
+func TestTheClockIsReadInTreecachesOwnDirectoryIfThatStorageHasOne(t *testing.T) {
+	for _, elsewhere := range []bool{false, true} {
+		top, longAgo := t.TempDir(), time.Unix(1e9, 0)
+		table := mountTable{"/": {point: "/", class: local}, top: {point: top, fsType: "nfs"}}
+		own := filepath.Join(top, "home", owned.SecretsDir)
+		require.NoError(t, os.MkdirAll(filepath.Dir(own), 0o700))
+		if elsewhere {
+			require.NoError(t, os.Symlink(t.TempDir(), own))
+		} else {
+			require.NoError(t, os.Mkdir(own, 0o700))
+		}
+		t.Setenv("HOME", filepath.Join(top, "home"))
+		wasProbed := func(dir string) bool {
+			info, err := os.Stat(dir)
+			require.NoError(t, err)
+			return !info.ModTime().Equal(longAgo)
+		}
+		require.NoError(t, os.Chtimes(top, longAgo, longAgo))
+		require.NoError(t, os.Chtimes(own, longAgo, longAgo))
+		readClocks(table, []string{top + "/data"}, nil, time.Minute)
+		assert.Equal(t, elsewhere, wasProbed(top))
+		assert.Equal(t, !elsewhere, wasProbed(own))
+	}
+}
