@@ -229,10 +229,12 @@ func (r *Root) priority(f *fetch) item.Urgency {
 	if r.isPreloading() {
 		return item.Idle // which goes no faster than replicas confirm, or the root would be left with the copies
 	}
+	if r.isBesideHold(f) {
+		return queue.Filler
+	}
 	input := r.input.Load()
 	// Output may soon change a directory, so those are not put off.
-	isDir := f.key.Kind == item.KindListing || f.isListedDir()
-	if isDir || !input.holds(f.key) || input.reached.Load() {
+	if f.isOfDir() || !input.holds(f.key) || input.reached.Load() {
 		return f.urgency
 	}
 	switch {
@@ -243,6 +245,14 @@ func (r *Root) priority(f *fetch) item.Urgency {
 		input.reached.Store(true)
 	}
 	return f.urgency
+}
+
+func (f *fetch) isOfDir() bool { return f.key.Kind == item.KindListing || f.isListedDir() }
+
+// isBesideHold reports whether f is a guess at a file of software, while ranks are held for their input.
+func (r *Root) isBesideHold(f *fetch) bool {
+	input := r.input.Load()
+	return f.urgency == item.Idle && input != nil && !input.holds(f.key) && !f.isOfDir() && !r.started()
 }
 
 // prepare gets what storage needs to validate f's item. It returns a refusal if that
