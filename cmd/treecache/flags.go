@@ -118,6 +118,9 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// the caches cannot be made large enough. See journal/room.md.
 	flags.IntVar(&f.MaxFetches, "max-fetches", job.DefaultMaxFetches, "how often storage may serve the same bytes; raise it to read data again that does not fit the caches")
 
+	// It costs storage some 4 operations for each unused file of an environment, so a short job is spared. See journal/long-jobs.md.
+	flags.DurationVar(&f.SecureAfter, "secure-after", job.DefaultSecureAfter, "how long a job runs before the rest of its environments is fetched, so that changes beside it do no harm; 0 for never")
+
 	// Gain: ranks wait out a failover of storage, where they would get EIO. Off because the 30 s are
 	// promise 3, and a job whose storage is gone for good then idles for longer. Raise it where
 	// failovers take minutes. See journal/call-deadline.md.

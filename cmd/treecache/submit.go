@@ -138,7 +138,11 @@ func (f *jobFlags) tell(format string, args ...any) {
 // adviseArray deals with an array's task that has no snapshot. With one machine and no packs it shares nothing with any
 // other, and caching its environment would triple the load on storage. So that is left there. See journal/submit.md.
 func (f *jobFlags) adviseArray(spec *job.Spec) {
-	if os.Getenv("SLURM_ARRAY_TASK_ID")+os.Getenv("PBS_ARRAY_INDEX") == "" || len(spec.Snapshots) > 0 || f.noFind || spec.Lasting {
+	if os.Getenv("SLURM_ARRAY_TASK_ID")+os.Getenv("PBS_ARRAY_INDEX") == "" {
+		return
+	}
+	spec.SecureAfter = 0 // which every task would pay for
+	if len(spec.Snapshots) > 0 || f.noFind || spec.Lasting {
 		return
 	}
 	f.noFind = !spec.ManyMachines() && f.packsDir == ""

@@ -100,6 +100,8 @@ type Spec struct {
 	StorageCalls int
 	// MaxFetches is how often storage may serve one item in the job.
 	MaxFetches int
+	// SecureAfter is how long the job runs before the root fetches the rest of its environments, or 0 for never.
+	SecureAfter time.Duration
 
 	// Deadline is the longest that a rank's call may take.
 	Deadline time.Duration
@@ -148,6 +150,7 @@ const (
 	DefaultTrees        = 8
 	DefaultStorageCalls = 256
 	DefaultMaxFetches   = 3
+	DefaultSecureAfter  = 2 * time.Minute
 )
 
 // An Address is where a node listens. Nodes with the same Host share a machine.

@@ -90,6 +90,8 @@ func (s *Spec) CheckTuning() error {
 		return fmt.Errorf("--max-fetches must be from 1 to %d, not %d", mostFetches, s.MaxFetches)
 	case s.Readers < 0 || s.Readers > MaxReaders:
 		return fmt.Errorf("--readers must be from 1 to %d, not %d", MaxReaders, s.Readers)
+	case s.SecureAfter < 0:
+		return fmt.Errorf("--secure-after must be 0 (never) or more, not %v", s.SecureAfter)
 	case s.StorageCalls < 1:
 		return fmt.Errorf("--storage-calls must be 1 or more, not %d", s.StorageCalls)
 	case s.Deadline < MinDeadline || s.Deadline > MaxDeadline:

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/prefetch/imports"
 	"kestrel.example/treecache/internal/root/queue"
+	"kestrel.example/treecache/internal/root/remember"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -229,7 +230,7 @@ func (r *Root) priority(f *fetch) item.Urgency {
 	if r.isPreloading() {
 		return item.Idle // which goes no faster than replicas confirm, or the root would be left with the copies
 	}
-	if r.isBesideHold(f) {
+	if r.isBesideHold(f) || r.isSecuring(f) {
 		return queue.Filler
 	}
 	input := r.input.Load()
@@ -318,6 +319,9 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	if f.checker != nil {
 		ctx = storage.WithChecker(ctx, f.checker)
 	}
+	if r.isSecuring(f) {
+		ctx = remember.Unused(ctx)
+	}
 	if f.delegable {
 		if answer, err := r.readElsewhere(f); !errors.Is(err, errGrantUnused) {
 			return answer, err
@@ -351,7 +355,7 @@ func (r *Root) count(f *fetch, size int) {
 	r.renewEdges(f, size)
 	if f.seen > 0 {
 		r.noteRefetch()
-	} else if !r.isGuessedInput(f) {
+	} else if !r.isGuessedInput(f) && !r.isSecuring(f) {
 		for _, key := range r.Memory.Uses(f.key) {
 			r.record.add(key)
 		}

@@ -138,6 +138,7 @@ type Memory interface {
 	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
 	Runs(order func() []item.Key) memory.Runs
 	Uses(item.Key) []item.Key
+	Unremembered(file string, stat func() item.Entry) (chunks []item.Key, remembered bool)
 	SavedNames(dir string) (_ item.Listing, saved bool)
 }
 
@@ -195,6 +196,8 @@ type Root struct {
 	loading, input atomic.Pointer[walk]
 	// validator is nil until a validation is needed.
 	validator atomic.Pointer[validator]
+	// securing is set while this root secures the job's environments, or waits to.
+	securing atomic.Pointer[securing]
 	// replaying is set while an earlier launch's order is being followed.
 	replaying atomic.Bool
 }

@@ -107,6 +107,7 @@ func (r *Root) Lead() {
 	r.fetchSoftware()
 	if _, started := r.stage(item.Start); started {
 		r.Scheduler.After(0, r.resumeInput)
+		r.Scheduler.After(0, r.secure)
 	}
 }
 

@@ -154,6 +154,9 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	if r.inMemory(req.Path) {
 		return r.unlessStalled(buf, func(buf []byte) (item.Answer, error) { return r.Reader.Entry(ctx, req, buf) })
 	}
+	if isUnused(ctx) {
+		return r.Reader.Entry(ctx, req, buf)
+	}
 	if !r.inSoftware(req.Path) {
 		answer, err := r.Reader.Entry(ctx, req, buf)
 		if entry, _ := answer.Entry(); entry.IsSymlink() {
@@ -193,7 +196,7 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 		return r.unlessStalled(buf, func(buf []byte) (item.Answer, error) { return r.keptOrRead(ctx, key, file, buf) })
 	}
 	answer, err := r.keptOrRead(ctx, key, file, buf)
-	if err == nil && answer.Errno == 0 && key.Kind == item.KindChunk && r.inSoftware(key.Path) {
+	if err == nil && answer.Errno == 0 && key.Kind == item.KindChunk && r.inSoftware(key.Path) && !isUnused(ctx) {
 		answer.Compressible = r.add(fetched{key, file, len(answer.Body)})
 	}
 	return answer, err

@@ -1,0 +1,71 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+)
+
+// withEnvironment runs test once a root has begun to wait for its turn to secure "/d".
+func withEnvironment(t *testing.T, prepare, test func(*fake)) {
+	withRoot(t, nil, func(f *fake) {
+		spec := f.root.Spec
+		spec.SecureAfter, spec.Software, spec.Environments = time.Minute, []string{"/d"}, []job.Environment{{Dirs: []string{"/d", "/link"}}}
+		prepare(f)
+		go f.root.secure()
+		test(f)
+	})
+}
+
+// chunkFetches returns how often all of the large file's chunks have been fetched together.
+func (f *fake) chunkFetches() (n int) {
+	for index := range uint32(largeChunks) {
+		n += f.Fetches(f.root.id(item.ChunkOf(large.Path, index)))
+	}
+	return n
+}
+
+func TestAnEnvironmentIsSecuredLateSlowlyAndOnce(t *testing.T) {
+	withEnvironment(t, func(*fake) {}, func(f *fake) {
+		time.Sleep(time.Minute - time.Second)
+		f.hasDone()
+		time.Sleep(11 * time.Second)
+		assert.Positive(t, f.chunkFetches())
+		assert.LessOrEqual(t, f.chunkFetches(), 10*securedAtOnce)
+
+		time.Sleep(time.Minute)
+		assert.Equal(t, largeChunks, f.chunkFetches())
+		assert.True(t, f.Has(small))
+		assert.True(t, f.Has(item.EntryOf("/d/sub")))
+		assert.NotContains(t, f.root.record.keys(), small, "the next launch would fetch it all at its start")
+
+		f.root.secure() // as the next root does
+		assert.Equal(t, largeChunks, f.chunkFetches())
+		assert.Equal(t, 1, f.Fetches(f.root.id(small)))
+	})
+}
+
+func TestSecuringLeavesFullCachesAndFewFetchesAlone(t *testing.T) {
+	for name, prepare := range map[string]func(*fake){
+		"full":        func(f *fake) { f.crowded = true },
+		"two fetches": func(f *fake) { f.root.Spec.MaxFetches = 2 },
+		"never":       func(f *fake) { f.root.Spec.SecureAfter = 0 },
+	} {
+		withEnvironment(t, prepare, func(f *fake) {
+			time.Sleep(time.Hour)
+			assert.False(t, f.Has(small), name)
+			assert.Equal(t, name == "full", f.Has(item.EntryOf("/d/sub")), name)
+		})
+	}
+}
+
+func TestSecuringTakesAFifthOfWhatCachesKeep(t *testing.T) {
+	withEnvironment(t, func(f *fake) { f.root.meanRoom.Store(64 << 20) }, func(f *fake) {
+		time.Sleep(time.Hour)
+		assert.InDelta(t, f.root.keepable()/5/item.ChunkSize, f.chunkFetches(), securedAtOnce)
+	})
+}
