@@ -84,6 +84,7 @@ func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
 		return r.spawn(func() error { return r.Storage.Probe(r.ctx, f.basePath, f.base) })
 	})
 	t.Call = queue.Call{Mount: r.Storage.MountOf(f.key.Path), Key: f.key, Urgency: r.priority(f), Check: f.check != nil, Owner: t}
+	t.PassesInput = r.isBesideHold(f)
 	t.Exclusive = f.isStat() && !r.isGuessedDir(f) && r.Storage.ValidatesInTurn(f.basePath)
 	// A request that fails costs each of its chunks a fetch.
 	if f.key.Kind == item.KindChunk && r.hasSpareFetch(f) {

@@ -23,6 +23,8 @@ type Call struct {
 	// Exclusive says that it will hold its directory's lock. Such calls would only wait for
 	// each other at storage, so they go one at a time, unless a rank waits.
 	Exclusive bool
+	// PassesInput says that it and its like bring little beside the input. It need not wait for that to leave room on the way to replicas.
+	PassesInput bool
 	// PerRequest is how many chunks storage prefers to give at once, if the call may be merged with others.
 	PerRequest uint32
 	// Owner is for the queue's user.

@@ -95,7 +95,7 @@ func (q *Queue) checksHaveRoom(c *Call) bool {
 
 // replicasHaveRoom leaves an eighth of the room to what ranks wait for.
 func (q *Queue) replicasHaveRoom(c *Call) bool {
-	if c.IsUrgent() {
+	if c.IsUrgent() || c.PassesInput {
 		return q.unkept.Used() < q.unkept.Size()
 	}
 	// However small the cache, some reads must run together to share a stat. Further reads must fit in memory, since their
