@@ -59,7 +59,7 @@ type centre struct {
 
 // inCentre runs script as root on the login node of a real Slurm cluster, where
 // /shared/storage/env/data holds "cached". The script must leave nothing behind.
-// The quirks are the words of that program's CENTRE, or its other variables as NAME=value.
+// The quirks are the words of that program's CENTRE, or its other variables as NAME=value. With NODES=COUNT, nodes after n4 share the login node's mount of storage.
 func inCentre(t *testing.T, script string, quirks ...string) centre {
 	t.Helper()
 	needRoot(t)
@@ -95,18 +95,20 @@ func runCentre(t *testing.T, script string, quirks []string) centre {
 	startProgram(t, "install", "-Dt", c.shared+"/bin", treecachePath, standinPath).wait(t).ok(t)
 
 	script = spoiling + centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
-	settings := []string{"CENTRE="}
+	settings, nodes := []string{"CENTRE="}, "4"
 	if strings.HasPrefix(t.Name(), withInstallation) {
 		settings[0] += "treecache"
 	}
 	for _, quirk := range quirks {
-		if strings.Contains(quirk, "=") {
+		if count, isCount := strings.CutPrefix(quirk, "NODES="); isCount {
+			nodes = count
+		} else if strings.Contains(quirk, "=") {
 			settings = append(settings, quirk)
 		} else {
 			settings[0] += " " + quirk
 		}
 	}
-	c.result = startProgram(t, "env", append(settings, "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script)...).wait(t)
+	c.result = startProgram(t, "env", append(settings, "../testbed/slurm/cluster", nodes, c.shared, "bash", "-c", script)...).wait(t)
 	return c
 }
 

@@ -33,7 +33,7 @@ const BranchCommand = "branch"
 
 const (
 	// mostLeaves is how many hosts, or else branches, a spawner starts.
-	mostLeaves = 40
+	mostLeaves = 50
 	// headWait is how long a head has to start before another host is tried as well. Each further one gets as much more.
 	headWait = time.Second
 	// A spawner says alive every aliveEvery. It is lost after mostMissed of those, but has firstMissed more to log in.

@@ -133,8 +133,9 @@ func (shells) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
 }
 
 func (shells) startSeed(ctx context.Context, f *Fleet, host string, others []string) {
+	ctx, cancel := context.WithCancel(ctx)
 	c := f.allocation.Command(ctx, host, atPlace(f.bootstrap(true, others...), host, "0", relay.Tree{}))
-	f.spawned.Go(func() { f.runAgents(c, hosts.NewRoll([]string{host}), true) })
+	f.spawned.Go(func() { f.runAgents(c, cancel, hosts.NewRoll([]string{host}), true) })
 }
 
 // tree returns the tree that leads from the relays of seeds to hosts.

@@ -3,10 +3,10 @@ package launch
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -22,64 +22,37 @@ const (
 	exitGrace = 500 * time.Millisecond
 )
 
-// runAgents runs c, which starts the agents of r's hosts if r is complete, until it ends.
-func (f *Fleet) runAgents(c *exec.Cmd, r *hosts.Roll, seed bool) {
-	input, err := c.StdinPipe()
-	if err != nil {
-		f.markFailed(r.Hosts, err.Error())
-		return
-	}
+// runAgents runs c, which starts the agents of r's hosts if r is complete, until it ends. Cancel must end c.
+func (f *Fleet) runAgents(c *exec.Cmd, cancel context.CancelFunc, r *hosts.Roll, seed bool) {
+	defer cancel()
+	input, output := hosts.Start(c, f.allocation.InSteps())
+	go func() {
+		isComplete := false
+		select {
+		case isComplete = <-r.Complete:
+		case <-f.stopping:
+		}
+		if isComplete {
+			f.feed(input, seed)
+		}
+		_ = input.Close()
+		if !isComplete { // c would wait long for a host that does not answer
+			<-f.stopping
+			cancel()
+		}
+	}()
 	var why string
 	go func() {
 		defer close(r.Answers)
-		why = f.follow(c, r, func() {
-			select {
-			case complete := <-r.Complete:
-				if complete {
-					f.feed(input, seed)
-					_ = input.Close()
-					return // c gets time to clean up
-				}
-			case <-f.stopping:
-			}
-			_ = input.Close()
-			<-f.stopping
-			terminate(c)
-		})
+		why = f.hear(output, r)
 	}()
 	left := r.Call()
 	f.markFailed(left, why)
 }
 
-// terminate ends c, which would otherwise wait long for a host that does not answer.
-func terminate(c *exec.Cmd) {
-	_ = c.Cancel()
-	time.AfterFunc(exitGrace, func() { _ = c.Process.Kill() })
-}
-
-// follow starts c, calls control in the background, and handles c's output until it ends. It returns
-// the last line that was no message, as the likeliest reason for the end, or else c's exit status.
-func (f *Fleet) follow(c *exec.Cmd, r *hosts.Roll, control func()) (why string) {
-	output, w := io.Pipe()
+// hear handles the lines of output. It returns the last that was no message, as the likeliest reason for their end, or else the command's exit status.
+func (f *Fleet) hear(output io.Reader, r *hosts.Roll) (why string) {
 	var err error
-	wait := c.Wait
-	if f.allocation.InSteps() {
-		wait, err = hosts.StartThroughTee(c, w)
-	} else {
-		c.Stdout, c.Stderr = w, w
-		err = c.Start()
-	}
-	if err != nil {
-		return err.Error()
-	}
-	go control()
-	go func() { w.CloseWithError(wait()) }()
-	why, err = f.hear(output, r)
-	return cmp.Or(why, filepath.Base(c.Path)+" ended: "+err.Error())
-}
-
-// hear handles the lines of output. It returns the last that was no message, and why there are no more.
-func (f *Fleet) hear(output io.Reader, r *hosts.Roll) (why string, err error) {
 	for lines := bufio.NewReader(output); err == nil; {
 		var line string
 		line, err = lines.ReadString('\n')
@@ -99,7 +72,7 @@ func (f *Fleet) hear(output io.Reader, r *hosts.Roll) (why string, err error) {
 			}
 		}
 	}
-	return why, err
+	return cmp.Or(why, err.Error())
 }
 
 // markFailed notes that nothing more will come from hosts.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// launchersBranches is fewer than a spawner's, which leaves room for heads that are slow or lost. Three levels then reach 26,000 hosts.
-	launchersBranches = 16
+	// launchersBranches is fewer than a spawner's, which leaves room for heads that are slow or lost. Three levels then reach 20,800 hosts.
+	launchersBranches = 8
 	// hopWait is how long hosts have to show that they reach each other, if the launcher could also do without that.
 	hopWait = 3 * time.Second
 )
@@ -70,7 +70,7 @@ func (f *Fleet) hearSpawned(line string) {
 
 // mostCommands returns how many this process can run at once. Each takes three descriptors, a process and a thread, of which Go allows 10,000.
 func mostCommands() int {
-	const spare, most = 40, 9000
+	const spare, most = 60, 9000
 	var files, threads unix.Rlimit
 	_, _ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files), unix.Getrlimit(unix.RLIMIT_NPROC, &threads) // neither fails
 	return int(min((max(files.Cur, spare)-spare)/3, (max(threads.Cur, spare)-spare)/2, most))

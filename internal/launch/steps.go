@@ -47,14 +47,15 @@ func (f *Fleet) startStep(ctx context.Context, seeds []string, r *hosts.Roll) {
 	}
 	// Slurm passes a step's arguments down a tree of its own, so they can hold ours.
 	tree := f.tree(seeds, r.Hosts)
-	step := f.allocation.Slurm.Step(ctx, list.Name(), r.Hosts, stepCommand(tree, r.Hosts, atPlace(f.bootstrap(false), "", "", tree)))
+	own, cancel := context.WithCancel(ctx)
+	step := f.allocation.Slurm.Step(own, list.Name(), r.Hosts, stepCommand(tree, r.Hosts, atPlace(f.bootstrap(false), "", "", tree)))
 	r.Spare = func(spare *hosts.Roll, silent []string) {
 		f.tracker.skip(silent, listening, time.Now().Add(spare.Patience))
 		if !f.isStopping() {
 			f.spawned.Go(func() { f.startStep(ctx, seeds, spare) })
 		}
 	}
-	f.runAgents(step, r, false)
+	f.runAgents(step, cancel, r, false)
 }
 
 // countsTasks returns Cache.CountsTasks, once f's transport is chosen.

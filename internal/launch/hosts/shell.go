@@ -48,14 +48,24 @@ func (s Shell) remote(on Target, argv []string) []string {
 	return slices.Concat(s.Words, []string{on.Name, shellescape.QuoteCommand(argv)})
 }
 
-// Open starts argv on a host. Its output has its errors too, and ends with an error that tells how it ended.
+// Open starts argv on a host, and returns what Start does.
 func (s Shell) Open(ctx context.Context, on Target, argv []string) (input io.WriteCloser, output io.Reader) {
-	c := s.Command(ctx, on, argv)
+	return Start(s.Command(ctx, on, argv), false)
+}
+
+// Start starts c. Its output has its errors too, and ends with an error that tells how it ended. If c is an srun, it can write even when this process has ended.
+func Start(c *exec.Cmd, isSrun bool) (input io.WriteCloser, output io.Reader) {
 	output, w := io.Pipe()
-	c.Stdout, c.Stderr = w, w
 	input, err := c.StdinPipe()
+	if err != nil {
+		w.CloseWithError(err)
+		return w, output // so that writes fail too
+	}
 	go func() {
-		if err == nil {
+		if isSrun {
+			err = runThroughTee(c, w)
+		} else {
+			c.Stdout, c.Stderr = w, w
 			err = c.Run()
 		}
 		w.CloseWithError(fmt.Errorf("%s ended: %w", filepath.Base(c.Path), cmp.Or(err, io.EOF)))
