@@ -305,6 +305,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [stores](stores.md) | How can pages be pushed into the kernel safely? | |
 | [unknown-misses](unknown-misses.md) | What can be done about misses that nobody foresees? | |
 | [errors-fail-the-job](errors-fail-the-job.md) | How does a swallowed error fail the job, and who is killed? | |
+| [one-control-tree](one-control-tree.md) | How do the launcher and its hosts talk, and who ends the cache? | the gossip, and the listeners' vigil |
 | [stack-profile](stack-profile.md) | Where does a node's CPU go when it loads the stack? | |
 | [image](image.md) | How can all software be served as one image? | |
 | [node-costs](node-costs.md) | What did each change to the node gain? | |

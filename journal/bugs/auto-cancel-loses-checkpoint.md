@@ -13,5 +13,5 @@ Case: `auto-cancel-loses-checkpoint`. Group: `cancel`. Status: fixed.
 
 **Cost.** A job's nodes come free together, and after a node's failure only at `KillWait`. With a short `PrologEpilogTimeout` the wait is cut, so that no node is drained. A job that first uses the cache after the other hosts have ended still gets none.
 
-**Test.** `TestTheCacheLastsAsLongAsItsRanksAndNoLonger`, jobs `automatic cache` and `run at a site`, and `TestNoHostLeavesBeforeTheJobHasEndedOnAll`.
+**Test.** `TestTheCacheLastsAsLongAsItsRanksAndNoLonger`, jobs `automatic cache` and `run at a site`, and `TestNoHostLeavesBeforeTheLastRankHasEnded`.
 The case fails at 3cbe8d6, and was right in 5 of 5 runs after the fix. The new tests have not been run without it.

@@ -11,4 +11,4 @@ Case: `start-brief-cut-ends-cache-under-rank`. Group: `cancel`. Status: fixed.
 
 Three of ten earlier runs gave no result. The test machine was short of process IDs at about those times; no other cause was ruled out.
 
-**Test.** `TestHostsLingerWhileOneIsSilentButNotForOneThatHasEnded`. The case was right 5 times of 5.
+**Test.** `TestHowLongHostsStayForOneThatNeverLingers`, since [one tree](../one-control-tree.md) has replaced the gossip. The case was right 5 times of 5.

@@ -9,4 +9,4 @@ Case: `warned-job-loses-cache-in-brief-cut`. Group: `later`. Status: fixed.
 
 **Fix.** That of `start-brief-cut-ends-cache-under-rank`: hosts stay for up to 5 minutes while another is silent. Nothing was done to let an agent hear its launcher again.
 
-**Test.** `TestHostsLingerWhileOneIsSilentButNotForOneThatHasEnded`. The case is right 5 of 5.
+**Test.** `TestHowLongHostsStayForOneThatNeverLingers`, since [one tree](../one-control-tree.md) has replaced the gossip. The case is right 5 of 5.

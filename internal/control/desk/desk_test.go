@@ -28,6 +28,8 @@ type fakeJob struct {
 	trees []*control.Tree
 	// noRoute says that the launcher cannot reach the hosts' ports.
 	noRoute bool
+	// mayRunOn is what RanOtherSteps was given.
+	mayRunOn []string
 
 	mu     sync.Mutex // guards the rest
 	states []control.State
@@ -114,7 +116,11 @@ func (f *fakeJob) heard() control.Orders {
 
 func (*fakeJob) Attached(hosts []string) []string { return hosts }
 func (*fakeJob) HadAgent(string) bool             { return true }
-func (*fakeJob) RanOtherSteps([]string) bool      { return false }
+
+func (f *fakeJob) RanOtherSteps(up []string) bool {
+	f.mayRunOn = up
+	return false
+}
 
 func (f *fakeJob) AskByShell(host string, o control.Orders) control.Presence {
 	count := func(change int) {
@@ -268,6 +274,16 @@ func TestRunsWaitOnlyOnceForAHostThatIsDown(t *testing.T) {
 		began := time.Now()
 		f.checkUpTo(2)
 		assert.Less(t, time.Since(began), time.Second)
+	})
+}
+
+func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startJob(t, 3, true)
+		f.silence(0, control.Stalled)
+		f.silence(2, control.Down)
+		f.Poll()
+		assert.Equal(t, []string{"n1"}, f.mayRunOn)
 	})
 }
 
