@@ -24,7 +24,7 @@ const (
 	// opsPerFile allows for a file's directory.
 	opsPerFile = 2 * entryOps
 	// A wave is watched for watchFor, or until it has wanted nothing more for quietFor.
-	watchFor, quietFor = 2 * time.Second, 200 * time.Millisecond
+	watchFor, quietFor = 2 * time.Second, 150 * time.Millisecond
 )
 
 // StartsInWaves reports whether a job's nodes must ask when their ranks may start.
