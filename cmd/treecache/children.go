@@ -52,7 +52,7 @@ func serveAsChild() {
 	case warm.Command:
 		runtime.UnlockOSThread()
 		proc.IgnoreRanksSignals(true) // it ends with the mount process
-		err = warm.Run(os.Args[len(os.Args)-1])
+		err = warm.Run(os.Args[2:])
 	case cores.Command:
 		runtime.UnlockOSThread()
 		proc.IgnoreRanksSignals(true) // it ends with the mount process

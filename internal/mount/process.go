@@ -56,7 +56,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	if err != nil {
 		return err
 	}
-	helper, err := warm.NewHelper(local.Prefix())
+	ownCores := runtime.GOMAXPROCS(0)
+	lookers, fillers := cores.Divide(ownCores)
+	helper, err := warm.NewHelper(local.Prefix(), lookers)
 	if err != nil {
 		return err
 	}
@@ -82,13 +84,11 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	warnOfSize(local, snapshots, room)
 	savedBytes := sizeOfSoftware(local.Spec, snapshots)
 	memoryLimit, _ := job.RAM(os.DirFS("/"))
-	ownCores := runtime.GOMAXPROCS(0)
-	fillers := min(ownCores-1, 8)
-	runtime.GOMAXPROCS(max(ownCores, 2*fillers+1)) // the reader must not wait for the runtime to take a processor from a filler
+	runtime.GOMAXPROCS(2*(ownCores-len(lookers)) + len(lookers)) // a reader must not wait for the runtime to take a processor from a filler
 	planning := plan.Config{
 		Spec: local.Spec, Recorder: traces.recorder, Budget: room.Ahead, Memory: memoryLimit, Keepable: room.Job,
 		SnapshotsFit: savedBytes <= room.Job/2,
-		Cores:        max(fillers, 1), Ask: remembered.Prefetch,
+		Lookers:      len(lookers), Fillers: fillers, Ask: remembered.Prefetch,
 		Validate: remembered.Validate,
 	}
 	earlier := sync.OnceValue(func() *trace.Trace {
@@ -117,7 +117,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	options := fuse.Options{
 		Dir: local.Prefix(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(), Clock: &items.Clock,
 		Supervision: supervision, Follower: cores.Follower{MayPoll: ownCores > 2}, FewCores: ownCores <= 4,
-		Counters: &report.counters, IsWarmer: helper.Has, LookUp: helper.LookUp,
+		Counters: &report.counters, IsWarmer: helper.Has, WarmersCores: helper.Cores, LookUp: helper.LookUp,
 	}
 	if !spec.Guest && !job.HasCPUQuota(os.DirFS("/")) {
 		options.Follower.Spinners = cores.NewSpinners(options.Dir, supervision.Ranks.Running)

@@ -221,7 +221,7 @@ func coreShare(cores, nodes int) int {
 	if nodes >= cores {
 		return 1
 	}
-	return min(max(cores/nodes, 2), 16)
+	return min(max(cores/nodes, 2), 32)
 }
 
 // An Inheritance is what a node's process has from the supervisor.

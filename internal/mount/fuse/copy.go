@@ -19,15 +19,15 @@ func pin(memory []byte) bool {
 	return unix.Mlock(memory) == nil && (err == 0 || errors.Is(err, unix.ENOSYS))
 }
 
-// receive reads the next request into the inbox.
-func (s *server) receive() (int, error) {
-	if !s.state.pinned { // so it waits first, and has just touched the page when it reads
+// receive reads the next request into a reader's inbox.
+func (s *server) receive(rd *reader) (int, error) {
+	if !s.state.pinned[rd.number]() { // so it waits first, and has just touched the page when it reads
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, -1); err != nil {
 			return 0, err
 		}
-		s.emptyInbox()
+		rd.emptyInbox()
 	}
-	return unix.Read(s.fd, s.inbox)
+	return unix.Read(s.fd, rd.inbox)
 }
 
 // reply sends message so that, if the mount process is killed meanwhile, its request has all of it or is left to the next mount process.

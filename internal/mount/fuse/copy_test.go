@@ -35,7 +35,7 @@ func serveUntilKilled(t *testing.T, doomed, mayLock bool) {
 	require.NoError(t, err)
 	if !mayLock {
 		require.NoError(t, unix.Munlockall())
-		st.pinned = false
+		st.pinned[0] = func() bool { return false }
 	}
 	s := newServer(3, st, &links{stub{entry: item.Entry{Mode: syscall.S_IFDIR | 0o755, Ino: 1}}}, Options{Patience: time.Hour, Counters: &Counters{}, IsWarmer: isHelper})
 	require.NoError(t, s.greet())
@@ -44,11 +44,11 @@ func serveUntilKilled(t *testing.T, doomed, mayLock bool) {
 	}
 	if doomed {
 		time.AfterFunc(20*time.Millisecond, func() {
-			_ = unix.Madvise((*st.mapped)[0][:inboxAt+1], unix.MADV_DONTNEED) // which is refused if it is locked
+			_ = unix.Madvise(st.inbox(0)[:1], unix.MADV_DONTNEED) // which is refused if it is locked
 			fmt.Println()
 		})
 	}
-	s.read()
+	s.read(&s.readers[0])
 	<-s.gone
 }
 

@@ -48,7 +48,7 @@ type Options struct {
 	Patience time.Duration
 	// Clock leaves suspensions out of that. It may be nil.
 	Clock *awake.Clock
-	// Follower says how the reader may keep up with a rank that searches.
+	// Follower says how the first reader may keep up with a rank that searches.
 	Follower cores.Follower
 	// FewCores says that CPU time is scarcer than threads. See journal/fewer-wakeups.md.
 	FewCores bool
@@ -57,6 +57,8 @@ type Options struct {
 	// IsWarmer reports whether a thread only reads ahead of ranks, so that the
 	// errors which it gets are not theirs.
 	IsWarmer func(thread uint32) bool
+	// WarmersCores returns the cores on which the warmer is looking names up, or else the one on which it would begin.
+	WarmersCores func() []int
 	// LookUp has the warmer look paths up, and reports whether it has got through them.
 	LookUp func(paths view.Paths) (done bool)
 	Supervision
@@ -86,6 +88,7 @@ func Open(socketDir string, root view.Node, o Options) (*Mount, error) {
 // taken up all that earlier mount processes have left. It returns why it cannot go on.
 func (m *Mount) Run(serving func()) error {
 	root, o := m.server.fs.inodes.get(fuse.FUSE_ROOT_ID).node, m.server.fs.Options
+	o.WarmersCores = nil // it works only on the first mount
 	m.server.start()
 	o.servers.with(m.server)
 	for serving = sync.OnceFunc(serving); ; {

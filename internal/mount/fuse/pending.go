@@ -12,7 +12,7 @@ import (
 )
 
 // The kernel hands a request out once, and its caller cannot even be killed until it has the answer. So a request
-// is in the connection's state from the moment that it is read: in the inbox, and then in a cell unless the reader
+// is in the connection's state from the moment that it is read: in an inbox, and then in a cell unless its reader
 // answers it on the spot. A new mount process answers all that it finds there. The kernel ignores a second answer.
 
 const (
@@ -60,16 +60,14 @@ func (cs *calls) backdate(requests []cell) {
 	}
 }
 
-// keep moves the request in the inbox to a cell.
-func (s *server) keep(r request, arrived time.Time) cell {
+// keep moves the request in a reader's inbox to a cell.
+func (s *server) keep(rd *reader, r request, arrived time.Time) cell {
 	s.pending.mu.Lock()
 	defer s.pending.mu.Unlock()
 	c := s.pending.cells.put(r[:min(len(r), longestKept)], 0, uint64(InstantOf(arrived)))
-	s.emptyInbox()
+	rd.emptyInbox()
 	return c
 }
-
-func (s *server) emptyInbox() { request(s.inbox).header().Length = 0 }
 
 func (p *pending) drop(c cell) {
 	p.mu.Lock()
@@ -89,11 +87,20 @@ func (s *server) settle(c cell) {
 // have waited for as long as nobody has read. It must be called before any of them is answered.
 func (s *server) inheritRequests(unread time.Time) (owed []cell) {
 	cells := s.pending.cells.inherit()
-	_ = unix.SetNonblock(s.fd, true) // never fails
-	for n := int(request(s.inbox).header().Length); n >= 0; n, _ = unix.Read(s.fd, s.inbox) {
+	take := func(rd *reader) {
 		// To miss that the kernel has forgotten an inode only wastes its room, where to count that twice would lose it.
-		if r := request(s.inbox[:n]); n > 0 && !r.isForget() && r.header().Opcode != opInterrupt {
-			cells = append(cells, s.keep(r, unread))
+		if r := request(rd.inbox); r.header().Length > 0 && !r.isForget() && r.header().Opcode != opInterrupt {
+			cells = append(cells, s.keep(rd, r[:r.header().Length], unread))
+		}
+		rd.emptyInbox()
+	}
+	for i := range s.readers {
+		take(&s.readers[i])
+	}
+	_ = unix.SetNonblock(s.fd, true) // never fails
+	for first := &s.readers[0]; ; take(first) {
+		if _, err := unix.Read(s.fd, first.inbox); err != nil {
+			break
 		}
 	}
 	_ = unix.SetNonblock(s.fd, false)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -11,7 +12,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/prefetch/cores"
 	"kestrel.example/treecache/internal/view"
 )
@@ -26,8 +26,8 @@ const (
 
 // A server reads requests from one FUSE connection and replies to them.
 //
-// Waking a thread costs more than most requests do. So one goroutine, the
-// reader, answers each request itself. It passes the reading on to another worker
+// Waking a thread costs more than most requests do. So a
+// reader answers each request itself. It passes the reading on to another worker
 // only when its request has to wait or is long. Reads that are ahead of the ranks, or
 // would hold up a queued request, go to workers at once. See pagesInTurn for the exception.
 type server struct {
@@ -35,11 +35,7 @@ type server struct {
 	state    *state
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	// inbox and follower belong to the reader.
-	inbox    []byte
-	follower cores.Follower
-	// answering is the ID of the request that the reader is busy with, or 0.
-	answering atomic.Uint64
+	readers  [cores.MostLookers]reader
 	// taken counts the requests that have been read.
 	taken   atomic.Uint64
 	pending pending
@@ -51,13 +47,23 @@ type server struct {
 	// tasks wakes one of the resting workers.
 	tasks   chan func()
 	resting atomic.Int32
-	// gone is closed when the file system has been unmounted or aborted.
+	// end closes gone, when the file system has been unmounted or aborted.
 	gone chan struct{}
+	end  func()
 }
 
 // newServer returns the server of root on fd.
 func newServer(fd int, st *state, root view.Node, o Options) *server {
-	s := &server{fd: fd, state: st, follower: o.Follower, inbox: st.inbox, tasks: make(chan func()), waiting: make(chan struct{}, 1), gone: make(chan struct{})}
+	s := &server{fd: fd, state: st, tasks: make(chan func()), waiting: make(chan struct{}, 1), gone: make(chan struct{})}
+	s.end = sync.OnceFunc(func() { close(s.gone) })
+	for i := range s.readers {
+		s.readers[i].number, s.readers[i].inbox = i, st.inbox(i)
+	}
+	s.readers[0].follower = o.Follower
+	if o.WarmersCores == nil {
+		one, _ := cores.Divide(1)
+		o.WarmersCores = func() []int { return one }
+	}
 	s.pending.cells = slab{state: st, kind: requestCells}
 	s.fs = newFileSystem(st, root, o, s.relieve)
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
@@ -83,15 +89,15 @@ var ErrOldKernel = errors.New("this kernel's FUSE cannot skip opens or look name
 // would not tell, since vendors bring features back to old kernels.
 func (s *server) greet() error {
 	const needed = fuse.CAP_NO_OPEN_SUPPORT | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_PARALLEL_DIROPS
-	if !s.state.greeted.Load() {
-		if request(s.inbox).header().Length == 0 { // or else an earlier mount process has died with it
-			if _, err := unix.Read(s.fd, s.inbox); err != nil {
+	if rd := &s.readers[0]; !s.state.greeted.Load() {
+		if request(rd.inbox).header().Length == 0 { // or else an earlier mount process has died with it
+			if _, err := unix.Read(s.fd, rd.inbox); err != nil {
 				return fmt.Errorf("read the kernel's greeting: %w", err)
 			}
 		}
-		copy(s.state.greeting[:], s.inbox)
+		copy(s.state.greeting[:], rd.inbox)
 		s.state.greeted.Store(true)
-		s.emptyInbox()
+		rd.emptyInbox()
 	}
 	hello := (*fuse.InitIn)(unsafe.Pointer(&s.state.greeting))
 	if hello.Flags&needed != needed {
@@ -105,13 +111,13 @@ func (s *server) greet() error {
 // closeWhenUnused keeps the descriptor's number from being reused while a late reply may still be written to it.
 func (s *server) closeWhenUnused() { runtime.AddCleanup(s, func(fd int) { _ = unix.Close(fd) }, s.fd) }
 
-// start takes up what is owed, and then starts the reader.
+// start takes up what is owed, and then starts the first reader.
 func (s *server) start() {
 	for _, c := range s.owed {
 		s.retry(c)
 	}
 	s.owed = nil
-	s.delegate(s.read)
+	s.delegate(func() { s.read(&s.readers[0]) })
 	for _, pulse := range s.pulse {
 		go s.beat(pulse)
 	}
@@ -126,10 +132,17 @@ func (s *server) isGone() bool {
 	}
 }
 
-// awaitProgress returns once the reader has nothing to do, or has taken another request.
+// awaitProgress returns once each reader is through with its present request, and another has been taken if one is queued.
 func (s *server) awaitProgress() {
-	for before := s.taken.Load(); s.taken.Load() == before && !s.isGone() && (queued(s.fd) || s.answering.Load() != 0); {
-		time.Sleep(100 * time.Millisecond)
+	const pause = 100 * time.Millisecond
+	for i := range s.readers {
+		holding := &s.readers[i].holding
+		for id := holding.Load(); id != 0 && holding.Load() == id && !s.isGone(); {
+			time.Sleep(pause)
+		}
+	}
+	for before := s.taken.Load(); s.taken.Load() == before && !s.isGone() && queued(s.fd); {
+		time.Sleep(pause)
 	}
 }
 
@@ -154,103 +167,4 @@ func (s *server) work(task func()) {
 		s.resting.Add(-1)
 	}
 	s.resting.Add(-1)
-}
-
-// read is the reader until it is relieved, or the mount ends.
-func (s *server) read() {
-	var seat cores.Seat
-	defer seat.Leave()
-	for {
-		s.emptyInbox()
-		s.follower.Await(&seat, func() bool { return queued(s.fd) })
-		n, err := s.receive()
-		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
-			continue
-		}
-		if err != nil {
-			close(s.gone)
-			return
-		}
-		r := request(s.inbox[:n])
-		h := *r.header()
-		byWarmer := s.fs.IsWarmer(h.Pid)
-		s.taken.Add(1)
-		s.fs.Clock.Touch()
-		s.fs.Counters.requests.Add(1)
-		if !byWarmer && (h.Opcode == opLookup || h.Opcode == opOpen || h.Opcode == opRead || h.Opcode == opReadDir) {
-			s.fs.guard.noteUse(caller(h.Pid))
-			s.fs.history.lockers.noteUser(caller(h.Pid))
-		}
-		missed := h.Opcode == opLookup && s.fs.rulesOut(&h, r.name(), !byWarmer)
-		paging := h.Opcode == opRead && byWarmer && s.fs.pagesInTurn(h.NodeId)
-		var closed *gate
-		if h.Opcode == opLookup && !missed && !byWarmer {
-			closed = s.fs.convoy.gateFor(caller(h.Pid), s.fs.inodes.get(h.NodeId), r.name())
-		}
-		switch {
-		case missed:
-			s.answerMiss(r)
-		case closed != nil:
-			own := s.keep(r, time.Now())
-			s.delegate(func() {
-				s.fs.convoy.hold(closed)
-				s.settle(own)
-			})
-		case h.Opcode == opLookup && !byWarmer && s.follower.Warming():
-			// It is most likely at a gate, and a new reader would first have to move to the warmer's core.
-			own := s.keep(r, time.Now())
-			s.delegate(func() { s.settle(own) })
-		case r.isForget():
-			s.answer(r, time.Time{})
-		case h.Opcode == opIoctl:
-			// Python asks whether each file that it opens is a terminal. The kernel keeps
-			// no answer, so this is the one request that every rank repeats.
-			s.refuse(r, unix.ENOTTY)
-		case h.Opcode == opInterrupt:
-			// Programs do not expect EINTR from a file, and every request has a
-			// deadline. After this answer the kernel sends no more interrupts.
-			s.refuse(r, unix.ENOSYS)
-		case h.Opcode == opRead && !paging && (byWarmer || queued(s.fd)):
-			// A request has no deadline until it is read, so the reader empties the queue first.
-			own := s.keep(r, time.Now())
-			s.delegate(func() { s.settle(own) })
-		default:
-			own := s.keep(r, time.Now()) // the inbox may pass to another reader
-			s.answering.Store(h.Unique)
-			if !paging && request(own.body()).payload() >= longRead {
-				s.relieve()
-				seat.Leave()
-			}
-			misses := s.fs.Counters.misses.Load()
-			s.settle(own)
-			if !s.answering.CompareAndSwap(h.Unique, 0) {
-				return
-			}
-			missed = s.fs.Counters.misses.Load() > misses
-		}
-		s.follower.Note(h.Pid, byWarmer && (h.Opcode == opLookup || h.Opcode == opGetXAttr), missed)
-	}
-}
-
-// pagesInTurn reports whether the reader itself answers the reads ahead in a file. That spares a wake-up for each, and holds
-// other requests up for some milliseconds. Workers are faster where cores are many, and for software, which may be compressed.
-func (fs *fileSystem) pagesInTurn(id uint64) bool {
-	return fs.FewCores && !job.WithinAny(fs.inodes.get(id).path(), fs.Ranks.Software.trees)
-}
-
-// queued reports whether a read of fd would return at once.
-func queued(fd int) bool {
-	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-	return n > 0
-}
-
-// relieve is called when a request has to wait. It starts a new reader if the present one is busy with a request.
-func (s *server) relieve() {
-	select {
-	case s.waiting <- struct{}{}:
-	default:
-	}
-	if s.answering.Swap(0) != 0 {
-		s.delegate(s.read)
-	}
 }

@@ -62,7 +62,7 @@ func newKernel(t *testing.T) *kernel {
 	require.NoError(t, err)
 	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
 	s := newServer(pair[0], privateState(), &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, IsWarmer: isHelper})
-	s.delegate(s.read)
+	s.start()
 	return k
 }
 

@@ -12,16 +12,17 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/prefetch/cores"
 )
 
 // A state is what a new mount process needs to take a connection over. It is a file in memory, which outlives
-// the mount process: a header, the reader's inbox, and then chunks of cells. A mount process can be killed between any
+// the mount process: a header, the readers' inboxes, and then chunks of cells. A mount process can be killed between any
 // two stores, so each thing there counts only from the store that completes it.
 type state struct {
 	*stateHeader
-	inbox []byte
-	// pinned says that the inbox's first page stays mapped. No request that can succeed is longer.
-	pinned bool
+	// pinned reports whether each inbox's first page stays mapped, which the first call sees to. No request that can succeed is longer.
+	pinned [cores.MostLookers]func() bool
 	// fd is -1 for a state that nobody will inherit.
 	fd int
 
@@ -48,9 +49,11 @@ type stateHeader struct {
 const IncompleteAt = unsafe.Offsetof(stateHeader{}.incomplete)
 
 const (
-	chunkSize  = 256 << 10
-	inboxAt    = 4 << 10
-	firstChunk = (inboxAt + maxRead + headroom + chunkSize - 1) / chunkSize * chunkSize
+	chunkSize = 256 << 10
+	// The kernel wants room for the longest request that it could ever send. Little of that is touched.
+	inboxSize  = maxRead + chunkSize
+	inboxAt    = chunkSize
+	firstChunk = inboxAt + cores.MostLookers*inboxSize
 )
 
 // NewState returns the state file of a new connection.
@@ -79,7 +82,7 @@ func openState(fd int) (*state, error) {
 		return nil, os.NewSyscallError("mmap", err)
 	}
 	s := stateIn(all, fd)
-	s.pinned = pin(all[:inboxAt+1])
+	s.pinned[0]()
 	runtime.AddCleanup(s, func(mapped *[][]byte) {
 		for _, m := range *mapped {
 			_ = unix.Munmap(m)
@@ -96,12 +99,20 @@ func openState(fd int) (*state, error) {
 func privateState() *state { return stateIn(make([]byte, firstChunk), -1) }
 
 func stateIn(memory []byte, fd int) *state {
-	s := &state{stateHeader: (*stateHeader)(unsafe.Pointer(&memory[0])), inbox: memory[inboxAt:firstChunk], fd: fd, mapped: &[][]byte{memory}}
+	s := &state{stateHeader: (*stateHeader)(unsafe.Pointer(&memory[0])), fd: fd, mapped: &[][]byte{memory}}
 	if s.mountProcesses == 0 {
 		_, _ = rand.Read(unsafe.Slice((*byte)(unsafe.Pointer(&s.key)), unsafe.Sizeof(s.key))) // never fails
 	}
 	s.mountProcesses++
+	for i := range s.pinned {
+		first := s.inbox(i)[:1]
+		s.pinned[i] = sync.OnceValue(func() bool { return fd >= 0 && pin(first) })
+	}
 	return s
+}
+
+func (s *state) inbox(i int) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(s.stateHeader)), firstChunk)[inboxAt+i*inboxSize:][:inboxSize]
 }
 
 // grow returns a new chunk.

@@ -226,9 +226,9 @@ func TestANewMountProcessAtOnceKeepsTheDeadlineOfACallThatHadWaitedForEarlierReq
 	earlier := question{inode: first.fs.inodes.get(fuse.FUSE_ROOT_ID), name: "far", arrived: time.Now().Add(-20 * time.Hour)}
 	first.fs.history.keep(outcome{question: earlier, ended: time.Now().Add(time.Minute)})
 	k.ask(2, "far")
-	n, err := first.receive()
+	n, err := first.receive(&first.readers[0])
 	require.NoError(t, err)
-	go first.settle(first.keep(first.inbox[:n], time.Now()))
+	go first.settle(first.keep(&first.readers[0], first.readers[0].inbox[:n], time.Now()))
 	require.Eventually(t, func() bool { return hoursLeft(alarm) > 0 }, time.Minute, time.Millisecond)
 	require.InDelta(t, 6, hoursLeft(alarm), 0.1)
 	for range 2 {

@@ -2,12 +2,29 @@ package cores
 
 import (
 	"iter"
+	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
 // maxCores is how many a unix.CPUSet holds.
 const maxCores = 1024
+
+// MostLookers is the most cores that look names up ahead of ranks. They then outrun any rank, and more would only contend for the mount's locks.
+const MostLookers = 4
+
+// Divide shares out so many cores: up to a quarter look names up ahead of ranks, and the rest decode files and fill the page cache.
+// It picks the former from the process's own. The nodes of one machine mostly get different ones.
+func Divide(count int) (lookers []int, fillers int) {
+	own := slices.Collect(each(ownCores))
+	if len(own) == 0 { // the machine has more than maxCores, so binding to this fails
+		own = []int{maxCores}
+	}
+	first := rand.N(len(own))
+	lookers = slices.Concat(own[first:], own[:first])[:max(min(count/4, MostLookers, len(own)), 1)]
+	return lookers, max(count-len(lookers), 1)
+}
 
 // ownCores are those that the process was given.
 var ownCores = coresOf(0)

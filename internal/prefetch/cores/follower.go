@@ -18,11 +18,11 @@ const (
 	searchLength, longestSearch = 8, 32
 	// pollFor covers the time to wake a rank on an idle core of a crowded virtual machine.
 	pollFor = time.Millisecond
-	// warmers stands for all of the warmer's threads, which share a core.
+	// warmers stands for all of the warmer's threads.
 	warmers = ^uint32(0)
 )
 
-// A Follower is used by a mount's one reader. The zero value neither polls nor spins.
+// A Follower is used by one of a mount's readers. The zero value neither polls nor spins.
 type Follower struct {
 	// MayPoll says that the node has cores to spare.
 	MayPoll bool
@@ -57,14 +57,14 @@ func (e *Follower) vote(searcher, thread uint32) {
 		e.lead--
 		return
 	}
-	if e.lead = min(e.lead+1, longestSearch); e.lead < searchLength {
+	if e.lead = min(e.lead+1, longestSearch); e.lead < searchLength || searcher == warmers {
 		return
 	}
 	if !e.placed {
 		e.allowed = coresOf(int(thread))
 		e.placed, e.bound = true, e.allowed.Count() == 1 && areOwn(&e.allowed)
 	}
-	if !e.bound && searcher != warmers {
+	if !e.bound {
 		e.Spinners.follow(thread, &e.allowed)
 	}
 }
@@ -72,7 +72,7 @@ func (e *Follower) vote(searcher, thread uint32) {
 // Warming reports whether the reader is busy with the warmer's lookups.
 func (e *Follower) Warming() bool { return e.searcher == warmers && e.lead >= searchLength }
 
-// Await is called before the reader takes a request. It moves the reader beside the searcher, or
+// Await is called before the reader takes a request, unless it is warming. It moves the reader beside the searcher, or
 // else returns when a request is queued, or the reader had better sleep.
 func (e *Follower) Await(reader *Seat, queued func() bool) {
 	core, followed := e.Spinners.coreOf(e.searcher)
@@ -82,7 +82,7 @@ func (e *Follower) Await(reader *Seat, queued func() bool) {
 	case e.bound:
 		reader.take(&e.allowed)
 	case followed:
-		reader.take(new(only(core)))
+		reader.Take(core)
 	default:
 		reader.Leave()
 		e.poll(queued)
@@ -104,6 +104,9 @@ type Seat struct {
 	taken bool
 	core  unix.CPUSet
 }
+
+// Take binds the goroutine to a core.
+func (s *Seat) Take(core int) { s.take(new(only(core))) }
 
 func (s *Seat) take(core *unix.CPUSet) {
 	if s.taken && s.core == *core {

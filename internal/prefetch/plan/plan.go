@@ -43,8 +43,8 @@ type Config struct {
 	Budget, Memory, Keepable int64
 	// SnapshotsFit says that the saved snapshots, as they are stored, take at most half of that.
 	SnapshotsFit bool
-	// Cores is how many may fill the page cache at a time, for each urgency.
-	Cores int
+	// Lookers is how many cores look names up, and Fillers how many may fill the page cache for each urgency.
+	Lookers, Fillers int
 	// Ask starts to get an item that belongs to no file. It does not wait.
 	Ask func(item.Key)
 	// Validate waits until the remembered files among some of the trace's uses have been checked. It takes no fetch.
@@ -86,7 +86,7 @@ func New(ctx context.Context, tree view.Node, c Config) *Plan {
 		agenda: agenda.New(workers), code: agenda.New(followers(c.Spec)),
 	}
 	for i := range p.pipes {
-		p.pipes[i] = newPipe(c.Budget, c.Cores)
+		p.pipes[i] = newPipe(c.Budget, c.Fillers)
 	}
 	p.top = &directory{Node: tree, plan: p, path: "/", habits: new(habits)}
 	p.imports = imports.NewFollower(importTree{p}, p.code)

@@ -88,7 +88,7 @@ func (w *world) start(spec job.Spec, earlier ...item.Key) {
 		live, err = view.LiveAhead(w.t.Context(), w, room, readahead.New(w, room, func() bool { return false }, readahead.Paging{}))
 	}
 	require.NoError(w.t, err)
-	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Validate: w.validate})
+	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Lookers: 1, Fillers: 1, Ask: w.Prefetch, Validate: w.validate})
 	w.top, w.plan = p.Top(), p
 	p.Start(w)
 	p.Replay(trace.OfOrder(earlier))

@@ -22,7 +22,7 @@ import (
 // the gate, is left for them to ask. That shows that they follow the trace, which earns more steps,
 // and lets them be held until the step is ready.
 //
-// Links, the fillers and the warmer's one core each set the pace in turn. So many steps are under way,
+// Links, the fillers and the warmer each set the pace in turn. So many steps are under way,
 // and each of those works through them in order, at its own speed. See journal/idle-cores.md.
 
 const (
@@ -30,9 +30,9 @@ const (
 	stepBytes, stepMisses = 16 << 20, 2048
 	// firstSteps are taken before ranks have shown any use for them. As many of live files are taken at a time.
 	firstSteps = 8
-	// Each gate earns stepsEarned of the stepsAhead that follow it.
+	// Each gate earns stepsEarned of the stepsAhead that follow it. A snapshot's may fill half of the job's memory.
 	stepsEarned, stepsAhead = 2, 32
-	// searches is how many steps' misses are looked up at a time. More would delay the names that ranks wait for.
+	// searches is how many steps' misses each of the warmer's cores looks up at a time. More would delay the names that ranks wait for.
 	searches = 2
 	// longestHold bounds the wait at a gate.
 	longestHold = time.Second
@@ -73,7 +73,7 @@ type step struct {
 // Replay follows an earlier launch's trace, as far as this node's ranks do.
 func (p *Plan) Replay(t *trace.Trace) {
 	r := &replay{
-		Trace: t, plan: p, live: agenda.New(firstSteps), saved: agenda.New(stepsAhead), searching: agenda.New(searches),
+		Trace: t, plan: p, live: agenda.New(firstSteps), saved: agenda.New(stepsAhead), searching: agenda.New(searches * p.Lookers),
 		gates: map[[2]string]int{}, dirs: make([]atomic.Pointer[tracedDir], len(t.Dirs)),
 	}
 	isDir := map[string]bool{}
@@ -112,7 +112,11 @@ func (p *Plan) Replay(t *trace.Trace) {
 
 // earn puts so many more steps on the agenda, from one on.
 func (r *replay) earn(from, count int) {
-	for i := from; i < min(from+stepsAhead, len(r.steps)) && count > 0; i++ {
+	ahead := stepsAhead
+	if from < len(r.steps) && r.agendaOf(r.steps[from]) == r.saved && r.plan.SnapshotsFit {
+		ahead = max(ahead, int(r.plan.Memory/2/stepBytes))
+	}
+	for i := from; i < min(from+ahead, len(r.steps)) && count > 0; i++ {
 		if s := r.steps[i]; !s.earned.Swap(true) {
 			r.agendaOf(s).Add(agenda.Later.Then(i), func() { r.take(s, agenda.Later.Then(i)) })
 			count--

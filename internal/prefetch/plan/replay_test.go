@@ -78,3 +78,23 @@ func TestAStalledWarmerHoldsRanksAtFewOfASnapshotsGates(t *testing.T) {
 		assert.Equal(t, firstSteps*longestHold, time.Since(began))
 	})
 }
+
+func TestASnapshotIsFilledAsFarAheadAsHalfOfTheJobsMemory(t *testing.T) {
+	const passed = 2 * stepsAhead
+	for memory, ahead := range map[int64]int{1 << 20: stepsAhead, 100 * stepBytes: 50} {
+		inWorld(t, func(w *world) {
+			var r trace.Recorder
+			files := w.files("/sw", 2*passed*stepNames, 100)
+			for _, p := range files {
+				r.Read(r.Found("/sw", path.Base(p)), trace.Range{Length: 100})
+			}
+			w.start(job.Spec{SavedDirs: []string{"/sw"}})
+			w.plan.Memory, w.plan.SnapshotsFit = memory, true
+			w.plan.Replay(r.Trace())
+			for step := range passed {
+				w.stat(files[step*stepNames])
+			}
+			assert.Len(t, w.stored, (passed+ahead)*stepNames)
+		})
+	}
+}

@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"log/slog"
+	"math/bits"
 	"os"
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -19,7 +21,7 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// Command is the subcommand that must call Run with its argument.
+// Command is the subcommand that must call Run with its arguments.
 const Command = "warm-files"
 
 const (
@@ -36,20 +38,24 @@ type Helper struct {
 	start func()
 	// mounted is closed once there is a mount to read.
 	mounted chan struct{}
-	// lanes holds a socket to each of the process's threads that is free to look names up.
-	lanes chan *os.File
+	// lanes are sockets to the process's threads that look names up, on cores. Each has a bit in busy, and then a token in working.
+	cores   []int
+	lanes   []*os.File
+	busy    atomic.Uint64
+	working chan struct{}
 	// threads are those that make calls on the mount.
 	threads atomic.Pointer[[]uint32]
 }
 
-// NewHelper returns the helper for a mount on prefix. Its process starts once it has
-// been given work and Mounted has been called.
-func NewHelper(prefix string) (*Helper, error) {
+// NewHelper returns the helper for a mount on prefix, which looks names up on some cores. Its process
+// starts once it has been given work and Mounted has been called.
+func NewHelper(prefix string, cores []int) (*Helper, error) {
 	var pipe [2]int
 	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
-	h := &Helper{orders: pipe[1], mounted: make(chan struct{}), lanes: make(chan *os.File, lanes)}
+	lanes := lanesPerCore * len(cores)
+	h := &Helper{orders: pipe[1], mounted: make(chan struct{}), cores: cores, lanes: make([]*os.File, lanes), working: make(chan struct{}, lanes)}
 	h.threads.Store(new([]uint32))
 	h.start = sync.OnceFunc(func() {
 		started := make(chan struct{})
@@ -70,16 +76,19 @@ func (h *Helper) run(prefix string, orders *os.File, started chan struct{}) erro
 	announce := sync.OnceFunc(func() { close(started) })
 	defer announce()
 	<-h.mounted
-	process := exec.Command("/proc/self/exe", Command, "--", prefix)
+	process := exec.Command("/proc/self/exe", Command)
+	for _, core := range h.cores {
+		process.Args = append(process.Args, strconv.Itoa(core))
+	}
+	process.Args = append(process.Args, "--", prefix)
 	process.Stdin = orders
-	for range lanes {
+	for i := range h.lanes {
 		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
-			h.lanes <- nil // on which every write fails
-			continue
+			continue // every write to this lane fails
 		}
 		_ = unix.SetNonblock(pair[0], true)
-		h.lanes <- os.NewFile(uintptr(pair[0]), "lane")
+		h.lanes[i] = os.NewFile(uintptr(pair[0]), "lane")
 		process.ExtraFiles = append(process.ExtraFiles, os.NewFile(uintptr(pair[1]), "lane"))
 	}
 	said, _ := process.StdoutPipe()
@@ -94,7 +103,7 @@ func (h *Helper) run(prefix string, orders *os.File, started chan struct{}) erro
 	if err != nil {
 		return err
 	}
-	threads := make([]uint32, lanes+readers)
+	threads := make([]uint32, len(h.lanes)+readers)
 	if binary.Read(said, binary.NativeEndian, threads) == nil {
 		h.threads.Store(&threads)
 		defer h.threads.Store(new([]uint32))
@@ -115,9 +124,10 @@ func (h *Helper) LookUp(paths view.Paths) (done bool) {
 		}
 		batch := paths[:end]
 		paths = paths[end:]
-		lane := <-h.lanes
+		i := h.takeLane()
+		lane := h.lanes[i]
 		batches.Go(func() error {
-			defer func() { h.lanes <- lane }()
+			defer h.freeLane(i)
 			_, err := lane.Write(batch)
 			if err == nil {
 				_, err = lane.Read(make([]byte, 1))
@@ -126,6 +136,28 @@ func (h *Helper) LookUp(paths view.Paths) (done bool) {
 		})
 	}
 	return batches.Wait() == nil
+}
+
+// takeLane waits for a free lane, and returns the first. So little work stays on one core.
+func (h *Helper) takeLane() int {
+	h.working <- struct{}{}
+	for {
+		busy := h.busy.Load()
+		if i := bits.TrailingZeros64(^busy); h.busy.CompareAndSwap(busy, busy|1<<i) {
+			return i
+		}
+	}
+}
+
+func (h *Helper) freeLane(i int) {
+	h.busy.And(^(1 << i))
+	<-h.working
+}
+
+// Cores returns the helper's cores up to the last that has work, and at least the first.
+func (h *Helper) Cores() []int {
+	last := bits.Len64(h.busy.Load()|1) - 1
+	return h.cores[:last/lanesPerCore+1]
 }
 
 // give drops an order rather than wait.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"strconv"
@@ -13,15 +12,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/prefetch/cores"
 	"kestrel.example/treecache/internal/view"
 )
 
 const (
 	// readers is the most orders that are carried out at a time.
 	readers = 4
-	// lanes is how many names are looked up at a time. That keeps a request in the mount process's
-	// queue, so its thread need not be woken for each.
-	lanes = 8
+	// lanesPerCore is how many names are looked up at a time on a core, which they share with one of the mount process's
+	// readers. That keeps a request in the queue, so no lookup need wake the reader, or another core.
+	lanesPerCore = 8
 	// longestBatch is the most bytes of paths that a lane takes at once.
 	longestBatch = 16 << 10
 )
@@ -56,9 +56,10 @@ func decode(text string) (o order) {
 	return o
 }
 
-// Run carries out what a Helper is given, on the mount at prefix, until the mount process
-// ends. Whatever it cannot read, it leaves for ranks to find out about.
-func Run(prefix string) error {
+// Run carries out what a Helper is given, until the mount process ends. Its arguments are the lanes' cores, "--" and the prefix.
+// Whatever it cannot read, it leaves for ranks to find out about.
+func Run(args []string) error {
+	prefix, lanes := args[len(args)-1], lanesPerCore*(len(args)-2)
 	top, err := unix.Open(prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -74,11 +75,12 @@ func Run(prefix string) error {
 		})
 	}
 	const firstLane = 3
-	core, names := oneCore(), newNamer(top)
+	names := newNamer(top)
 	for i := range lanes {
 		work(func() {
 			// Both only save time. In the batch class a lane waits until the reader has emptied its queue, and keeps its claim to the core meanwhile.
-			_ = unix.SchedSetaffinity(0, &core)
+			core, _ := strconv.Atoi(args[i/lanesPerCore])
+			new(cores.Seat).Take(core)
 			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
 			names.serve(firstLane + i)
 		})
@@ -116,23 +118,6 @@ func dispatch(orders io.Reader, carryOut func(order), spare chan<- order) {
 			carryOut(o)
 		}
 	}
-}
-
-// oneCore picks the core that the lanes share with the mount process's reader, so that no lookup wakes another.
-// The nodes of one machine mostly pick different ones.
-func oneCore() (one unix.CPUSet) {
-	var own unix.CPUSet
-	if unix.SchedGetaffinity(0, &own) != nil {
-		return one
-	}
-	for core, skip := 0, rand.N(own.Count()); one.Count() == 0; core++ {
-		if own.IsSet(core) {
-			if skip--; skip < 0 {
-				one.Set(core)
-			}
-		}
-	}
-	return one
 }
 
 // carryOut follows no symlink, which could lead every node to storage itself: an
