@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/cache"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/mount"
 	"kestrel.example/treecache/internal/prefetch/cores"
 	"kestrel.example/treecache/internal/prefetch/warm"
@@ -24,7 +25,7 @@ import (
 // more threads. So a signal ends a mount process just as a crash does: its mount stays behind, and gives
 // ranks errors. A clean unmount would show them an empty directory.
 func serveAsChild() {
-	if launch.IsShim() {
+	if wrap.IsShim() {
 		exit(runShim())
 	}
 	if len(os.Args) < 3 {
@@ -63,9 +64,9 @@ func serveAsChild() {
 		runtime.UnlockOSThread()
 		proc.IgnoreRanksSignals(true) // it ends with its agents
 		err = launch.Spawn(dir, os.Stdin, os.Stdout)
-	case launch.LauncherCommand:
+	case wrap.LauncherCommand:
 		if err = errors.New("no command to run"); len(rest) > 0 {
-			err = launch.BecomeLauncher(dir, rest)
+			err = wrap.BecomeLauncher(dir, rest)
 		}
 	case launch.RejoinCommand:
 		err = launch.Rejoin(dir, os.Args[len(os.Args)-1], os.Stdin, os.Stdout)

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/rank"
@@ -34,7 +34,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 		Args:    needsCommand,
 		RunE: func(c *cobra.Command, command []string) error {
 			if shell > 0 {
-				if err := launch.TakeEnviron(shell); err != nil {
+				if err := wrap.TakeEnviron(shell); err != nil {
 					return err
 				}
 			}
@@ -52,7 +52,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 				err = errors.Join(os.Chdir(workDir), os.Setenv("PWD", workDir))
 			}
 			if err == nil && mountns.MustEnter(dir) {
-				err = launch.KeepShims()
+				err = wrap.KeepShims()
 			}
 			if err != nil {
 				return err
@@ -88,8 +88,8 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	_ = c.Flags().MarkHidden("on-storage")
 	c.Flags().StringVar(&runs, "runs", "", "the commands that report this rank's errors")
 	_ = c.Flags().MarkHidden("runs")
-	c.Flags().IntVar(&shell, launch.EnvironFlag, 0, "a child that has the command's environment")
-	_ = c.Flags().MarkHidden(launch.EnvironFlag)
+	c.Flags().IntVar(&shell, wrap.EnvironFlag, 0, "a child that has the command's environment")
+	_ = c.Flags().MarkHidden(wrap.EnvironFlag)
 	c.Flags().BoolVar(&asSrun, "as-srun", false, "name the program as srun would have")
 	_ = c.Flags().MarkHidden("as-srun")
 	c.Flags().StringVar(&unset, "unset", "", "a variable that the launcher has set only for the cache's sake")

@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
@@ -28,7 +29,7 @@ func barToNamespace(spec *job.Spec, isScript bool, dirs ...string) error {
 	switch {
 	case isScript:
 		return fmt.Errorf("without %s, a script and its steps cannot all see a directory in place. Put `treecache run %s --` before each launcher's line instead, "+
-			"or write %s before a program that starts no steps. %s", job.SitePrefix, flags, launch.ExecMark, namespaceRisk)
+			"or write %s before a program that starts no steps. %s", job.SitePrefix, flags, wrap.ExecMark, namespaceRisk)
 	case len(spec.RequiredInPlace) > 0: // each node checks its own machine
 		return nil
 	case hasFurtherGroup():

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -93,7 +94,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 
 // planOn returns all that launch.Start needs.
 func (f *launchFlags) planOn(ctx context.Context, allocation launch.Allocation, command []string) (*job.Spec, launch.Options, error) {
-	f.isScript = func(isShell bool) bool { return launch.IsScript(allocation, command, isShell) }
+	f.isScript = func(isShell bool) bool { return wrap.IsScript(allocation, command, isShell) }
 	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
 	spec, err := f.plan(ctx, nodesOn(allocation.Hosts, 1), command)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -80,7 +81,7 @@ const currentDir = `"$(pwd -P)"`
 func startInCache(line cmdline.Line) string {
 	const give, dir = "\n  give the launcher: ", "'" + job.PrefixMark + "'" + currentDir
 	switch {
-	case line.WorkDir != "" || line.Srun && launch.SrunsDir(os.Environ()) != "":
+	case line.WorkDir != "" || line.Srun && wrap.SrunsDir(os.Environ()) != "":
 		return "\n  give the ranks' directory by its full path, with " + job.PrefixMark + " before it"
 	case line.Srun:
 		return give + "--chdir=" + dir
@@ -97,7 +98,7 @@ func workDirNote(dir string) software.Note {
 const workDirCaveat = "so give output a full path"
 
 // adviseStep is for a launcher's line that uses a running cache.
-func adviseStep(cache launch.Cache, command []string) {
+func adviseStep(cache wrap.Cache, command []string) {
 	here, _ := syscall.Getwd() // with none, the launcher says so
 	if line, cost := costOfWorkDir(fuse.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
 		adviseWorkDir(cost, startInCache(line))
@@ -116,7 +117,7 @@ func adviseBareSrun(pid int) {
 	}
 	if line, cost := costOfWorkDir(srun, nil); cost != "" {
 		dir := currentDir
-		if line.WorkDir != "" || launch.SrunsDir(srun.Environ) != "" {
+		if line.WorkDir != "" || wrap.SrunsDir(srun.Environ) != "" {
 			dir = "DIR, where DIR is the full path of the ranks' directory"
 		}
 		// Slurm cannot enter the cache, and the shell of its TaskProlog would look up PWD.
@@ -133,7 +134,7 @@ func adviseWorkDir(cost, changes string) {
 func costOfWorkDir(launcher fuse.Start, cached []string) (line cmdline.Line, cost string) {
 	line, _ = cmdline.Parse(launcher.Command) // or else it has no programs
 	all, _ := strconv.Atoi(job.Getenv(launcher.Environ, "SLURM_JOB_NUM_NODES"))
-	dir := cmp.Or(line.WorkDir, launch.SrunsDir(launcher.Environ))
+	dir := cmp.Or(line.WorkDir, wrap.SrunsDir(launcher.Environ))
 	if line.Nodes(all) <= fewNodes || !canStartInCache(line) || line.RelativeFiles || strings.HasPrefix(dir, job.PrefixMark) {
 		return line, ""
 	}
@@ -153,7 +154,7 @@ func costOfWorkDir(launcher fuse.Start, cached []string) (line cmdline.Line, cos
 // canStartInCache reports whether a line's ranks can be given a directory under the prefix.
 func canStartInCache(line cmdline.Line) bool {
 	_, ranks := line.Split()
-	return len(line.Programs) == 1 && !slices.Contains(ranks, launch.ExecMark)
+	return len(line.Programs) == 1 && !slices.Contains(ranks, wrap.ExecMark)
 }
 
 // costOfLookups says how long storage takes to answer if each node looks up paths, or is "" if that is not worth saying.

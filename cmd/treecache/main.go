@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
@@ -67,7 +68,7 @@ func execute() error {
 			return err
 		}
 	case "run":
-		if cache, ok := launch.Running(); ok && !cache.IsOver() {
+		if cache, ok := wrap.Running(); ok && !cache.IsOver() {
 			if err := cache.BecomeItsBuild(); err != nil {
 				return err
 			}

@@ -15,7 +15,9 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/signals"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/helper"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -50,7 +52,7 @@ After "treecache start", this uses the cache that is running, and takes no flags
 			proc.IgnoreAsAtFirst()
 			proc.IgnoreRealTime()
 			var err error
-			if cache, ok := launch.Running(); ok && !cache.IsOver() {
+			if cache, ok := wrap.Running(); ok && !cache.IsOver() {
 				err = runStep(c, cache, command)
 			} else {
 				err = flags.run(c.Context(), command)
@@ -87,7 +89,7 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 	failure := runOn(ctx, fleet.Cache, command)
 	// A command that catches a signal, saves its work and ends still gets its report.
 	status, _ := errors.AsType[exitStatus](failure)
-	if launch.Interruptible(func() { err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0) }) {
+	if signals.Interruptible(func() { err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0) }) {
 		failure = killedBy(syscall.SIGINT) // or else the user's script would go on
 	}
 	return commandFirst(failure, err)
@@ -102,7 +104,7 @@ func commandFirst(command, cache error) error {
 }
 
 // runStep runs command on a cache that an earlier command started.
-func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error) {
+func runStep(c *cobra.Command, cache wrap.Cache, command []string) (err error) {
 	c.Flags().Visit(func(f *pflag.Flag) {
 		if f.Name != "quiet" {
 			err = fmt.Errorf("--%s: this job's cache is running already; give the flag where it is started, or stop it first", f.Name)
@@ -136,7 +138,7 @@ func (f *launchFlags) startForSteps(ctx context.Context, command []string) (*lau
 }
 
 // forStep returns a cache that is already running as a step should now use it, and tells the user what it will not serve.
-func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
+func forStep(cache wrap.Cache, command []string) (wrap.Cache, error) {
 	installed, err := cache.Installed()
 	if err := cmp.Or(err, checkMarkedPaths(slices.Concat(command, os.Environ()))); err != nil {
 		return cache, err
@@ -169,7 +171,7 @@ func stepOf(command []string, prefix string) software.Search {
 	return step
 }
 
-func runOn(ctx context.Context, cache launch.Cache, command []string) error {
+func runOn(ctx context.Context, cache wrap.Cache, command []string) error {
 	argv, err := cache.Command(command, notify)
 	if err != nil {
 		return err
@@ -178,7 +180,7 @@ func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 	if err != nil {
 		return err
 	}
-	status, err := launch.Foreground(ctx, argv, environ, command)
+	status, err := signals.Foreground(ctx, argv, environ, command)
 	switch {
 	case errors.Is(err, context.Canceled):
 		return errInterrupted
@@ -194,7 +196,7 @@ func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 
 // runShim becomes the real launcher, with the ranks of its line wrapped.
 func runShim() error {
-	argv, cache, wraps, err := launch.LeaveShims()
+	argv, cache, wraps, err := wrap.LeaveShims()
 	if wraps {
 		if cache, err = forStep(cache, argv); err == nil {
 			argv, err = cache.Command(argv, notify)

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -26,12 +27,12 @@ const softwareVariable = "TREECACHE_SOFTWARE"
 func searchFor(command []string, mounts storage.Mounts) software.Search {
 	line, _ := cmdline.Parse(command) // any other is the ranks' own
 	launcher, ranks := line.Split()
-	if at := slices.Index(command, launch.ExecMark); at >= 0 {
+	if at := slices.Index(command, wrap.ExecMark); at >= 0 {
 		launcher, ranks = command[:at], command[at+1:]
 	}
 	var others [][]string
 	for at := len(command) - len(ranks) + 1; at < len(command); at++ {
-		if slices.Contains(line.Programs, at) || command[at-1] == launch.ExecMark {
+		if slices.Contains(line.Programs, at) || command[at-1] == wrap.ExecMark {
 			others = append(others, job.Fill(command[at:], ""))
 		}
 	}

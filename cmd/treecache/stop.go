@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/wrap"
 )
 
 func init() {
@@ -14,7 +14,7 @@ func init() {
 		Short: `End the cache that "treecache start" began, and print its report`,
 		Args:  takes(0),
 		RunE: func(*cobra.Command, []string) error {
-			cache, ok := launch.Running()
+			cache, ok := wrap.Running()
 			if !ok {
 				return errors.New(`no cache is running for this shell; one is begun with: eval "$(treecache start)"`)
 			}

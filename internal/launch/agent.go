@@ -22,6 +22,7 @@ import (
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/sys/owned"
@@ -106,13 +107,13 @@ func (a *agent) run(input io.Reader, output io.Writer) bool {
 		a.launcher.Update(func(s *control.State) { s.Ended = true })
 	}
 	if a.launcher.WasSignalled() { // the launcher may have been killed
-		scratch.Discard(Cache{Dir: a.Dir}.launcherDir())
+		scratch.Discard(wrap.Cache{Dir: a.Dir}.LauncherDir())
 	}
 	return err == nil
 }
 
 func (a *agent) claimAndServe(input io.Reader) error {
-	launcher, _ := scratch.Owner(Cache{Dir: a.Dir}.launcherDir()) // mostly it is on another machine
+	launcher, _ := scratch.Owner(wrap.Cache{Dir: a.Dir}.LauncherDir()) // mostly it is on another machine
 	isChild := launcher == os.Getppid()
 	claim, err := scratch.Take(a.Dir)
 	if errors.Is(err, owned.ErrForeign) {
@@ -158,7 +159,7 @@ var errRanksRemain = errors.New("ranks are still running, so their prefix stays 
 // withdraw removes what an agent's shell has made in a directory that cannot be claimed.
 func withdraw(dir string) {
 	if own, err := owned.Open(dir); err == nil {
-		_ = errors.Join(own.Remove(programName), own.Remove(filepath.Dir(programName)), own.Close(), syscall.Rmdir(dir))
+		_ = errors.Join(own.Remove(wrap.ProgramName), own.Remove(filepath.Dir(wrap.ProgramName)), own.Close(), syscall.Rmdir(dir))
 	}
 }
 
@@ -173,7 +174,7 @@ func (a *agent) serve() (err error) {
 	}
 	defer relayListener.Close()
 	sources := strings.Fields(os.Getenv(relay.SourcesVariable))
-	r := relay.New(a.Host, os.Getenv(relay.PassVariable), Cache{Dir: a.Dir}.program(), relay.Networks(), sources)
+	r := relay.New(a.Host, os.Getenv(relay.PassVariable), wrap.Cache{Dir: a.Dir}.Program(), relay.Networks(), sources)
 	go r.Serve(relayListener)
 	prefix := hostPrefix{dir: a.Dir}
 	defer func() {
@@ -208,12 +209,12 @@ func (a *agent) serve() (err error) {
 		return err
 	}
 	if a.HandsOver {
-		if err := os.WriteFile(filepath.Join(a.Dir, cacheFile), job.Encode(desc.Cache), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(a.Dir, wrap.CacheFile), job.Encode(desc.Cache), 0o600); err != nil {
 			return err
 		}
 	}
-	_ = os.WriteFile(filepath.Join(a.Dir, installedFile), job.Encode(desc.Installed), 0o600) // a step that needs it says so
-	if err := (Cache{Dir: a.Dir}).makeHostShims(desc); err != nil {
+	_ = os.WriteFile(filepath.Join(a.Dir, wrap.InstalledFile), job.Encode(desc.Installed), 0o600) // a step that needs it says so
+	if err := (wrap.Cache{Dir: a.Dir}).MakeHostShims(desc.Spec, desc.Cache, desc.WorkerLauncher); err != nil {
 		return err
 	}
 	c := supervisor.Config{Spec: desc.Spec, Disk: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
@@ -272,7 +273,7 @@ func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 	err = h.Nodes[0].Ready(ctx)
 	started()
 	if err == nil {
-		err = os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600)
+		err = os.WriteFile(filepath.Join(a.Dir, wrap.ReadyFile), nil, 0o600)
 	}
 	if err == nil {
 		a.say(ready, "")

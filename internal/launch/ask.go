@@ -82,7 +82,7 @@ func (f *Fleet) ask(ctx context.Context, command string) ([]byte, error) {
 }
 
 func (s shells) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {
-	return s.output(ctx, f, host, f.program(), command, f.Dir)
+	return s.output(ctx, f, host, f.Program(), command, f.Dir)
 }
 
 // output returns what argv prints on a host.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kestrel.example/treecache/internal/launch/hosts"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/rpc"
 )
 
@@ -18,7 +19,7 @@ func (f *Fleet) batchJob() *rpc.Job {
 		return nil
 	}
 	restarts, _ := strconv.Atoi(os.Getenv("SLURM_RESTART_COUNT")) // it is not set at first
-	j := &rpc.Job{ID: f.Job, Nodes: len(f.hosts), Cancel: rpc.SlurmCancel(f.Job, restarts), Env: []string{"PATH=" + filepath.Dir(s.Srun) + ":" + defaultPath}}
+	j := &rpc.Job{ID: f.Job, Nodes: len(f.hosts), Cancel: rpc.SlurmCancel(f.Job, restarts), Env: []string{"PATH=" + filepath.Dir(s.Srun) + ":" + wrap.DefaultPath}}
 	for _, setting := range os.Environ() {
 		if slices.ContainsFunc(hosts.JobSettings, func(name string) bool { return strings.HasPrefix(setting, name) }) {
 			j.Env = append(j.Env, setting)

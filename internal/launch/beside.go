@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/mounttable"
@@ -22,7 +23,7 @@ import (
 
 // errOwnMounts refuses a script there. Any step that it did not have wrapped would find no files under the prefix, or miss the script's own mounts.
 var errOwnMounts = errors.New("this script and its steps have different mount namespaces, so only wrapped ranks could see the cache; " +
-	"instead of starting it for the whole script, " + wrapEachStep)
+	"instead of starting it for the whole script, " + wrap.EachStep)
 
 // stepsHaveOwnMounts starts a step on this machine, and reports whether that is in another mount namespace than this process.
 func (f *Fleet) stepsHaveOwnMounts(ctx context.Context) bool {
@@ -92,7 +93,7 @@ func hasAll(its, own []*mountinfo.Info) bool {
 // showPrefix mounts the prefix for the script too, if this host's node has mounted it in another namespace.
 func (f *Fleet) showPrefix() {
 	line, _ := cmdline.Parse(f.command)
-	if _, late := os.Stat(filepath.Join(f.Dir, readyFile)); late != nil || line.Srun || f.onSite() || !f.onHost() {
+	if _, late := os.Stat(filepath.Join(f.Dir, wrap.ReadyFile)); late != nil || line.Srun || f.OnSite() || !f.OnHost() {
 		return
 	}
 	if err := supervisor.Show(job.Dir(filepath.Dir(f.Prefix))); err != nil {

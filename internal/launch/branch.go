@@ -19,6 +19,7 @@ import (
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/launch/wrap"
 )
 
 // With ssh or flux exec, each host needs a process, a thread and three descriptors on the machine that starts it. So the launcher
@@ -49,9 +50,9 @@ const (
 // These scripts are given the launch's directory. The second attaches to the host's agent, which may
 // just be starting, and begins with the line $1. If there is no agent, it runs the remaining arguments.
 var (
-	spawnScript  = `cd /; ` + isOwn("$0") + ` && exec "$0/` + programName + `" ` + BranchCommand + ` "$0"`
+	spawnScript  = `cd /; ` + wrap.IsOwn("$0") + ` && exec "$0/` + wrap.ProgramName + `" ` + BranchCommand + ` "$0"`
 	attachScript = `cd /; [ -S "$0/` + contact.Socket + `" ] || { [ -d "$0" ] && sleep 2; }; ` +
-		isOwn("$0") + ` && echo "$1" && exec "$0/` + programName + `" ` + RejoinCommand + ` "$0" attach; shift; exec "$@"`
+		wrap.IsOwn("$0") + ` && echo "$1" && exec "$0/` + wrap.ProgramName + `" ` + RejoinCommand + ` "$0" attach; shift; exec "$@"`
 )
 
 // A branch is the first line of a spawner's input, as JSON.

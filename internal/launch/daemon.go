@@ -6,35 +6,20 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/launch/hosts"
-	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // `treecache start` must return while its launcher lives on. So it runs itself again as a
 // daemon, which `treecache stop` finds by the lock on its directory.
 
-// log is where the daemon keeps its messages, and its end report, for StopDaemon.
-func (c Cache) log() string { return filepath.Join(c.launcherDir(), "log") }
-
-// output is where it keeps its standard output, such as a --report of /dev/stdout. StopDaemon takes
-// the name away before it signals, which it can do on a full disk too.
-func (c Cache) output() string { return filepath.Join(c.launcherDir(), "output") }
-
-// outcome is where the daemon leaves its last word: succeeded, or why it has not.
-func (c Cache) outcome() string { return filepath.Join(c.launcherDir(), "outcome") }
-
 // stopPoll is how often a daemon that has had a signal looks whether StopDaemon has been called since.
 const stopPoll = 50 * time.Millisecond
-
-const succeeded, killed = "succeeded", "the cache was killed"
 
 // StartDaemon runs this program with arguments in the background, passes on its
 // messages until it calls BecomeDaemon, and returns the exports that it gave there.
@@ -67,16 +52,16 @@ func StartDaemon(ctx context.Context, arguments []string) (string, error) {
 // The daemon must pass its result to end, for StopDaemon.
 func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(error) error, err error) {
 	over, inJob := f.whenOver() // while the process that called StartDaemon still leads to the job's script
-	log, logErr := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
-	output, outputErr := os.OpenFile(f.output(), os.O_WRONLY|os.O_CREATE, 0o600)
-	outcome, err := os.OpenFile(f.outcome(), os.O_WRONLY|os.O_CREATE, 0o600)
+	log, logErr := os.OpenFile(f.DaemonLog(), os.O_WRONLY|os.O_CREATE, 0o600)
+	output, outputErr := os.OpenFile(f.DaemonOutput(), os.O_WRONLY|os.O_CREATE, 0o600)
+	outcome, err := os.OpenFile(f.DaemonOutcome(), os.O_WRONLY|os.O_CREATE, 0o600)
 	// If this process is killed, only its directory tells the caller's later steps that it was not stopped.
 	if err := errors.Join(logErr, outputErr, err, f.claim.KeepFor(os.Getppid())); err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	defer output.Close()
-	_, _ = outcome.WriteString(killed)          // which also keeps room on a disk that fills up
+	_, _ = outcome.WriteString(wrap.Killed)     // which also keeps room on a disk that fills up
 	_ = unix.Flock(int(log.Fd()), unix.LOCK_EX) // until this process ends, for StopDaemon to wait on
 	if _, err := fmt.Print(exports); err != nil {
 		return nil, err
@@ -102,7 +87,7 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 		}
 	}
 	return func(result error) error {
-		word := succeeded
+		word := wrap.Succeeded
 		if result != nil {
 			word = result.Error()
 		}
@@ -126,56 +111,4 @@ func (f *Fleet) whenOver() (_ <-chan struct{}, inJob bool) {
 		}
 	}()
 	return over, true
-}
-
-// StopAsked tells the signal of StopDaemon from a scheduler's.
-func (c Cache) StopAsked() bool {
-	_, gone := os.Stat(c.output())
-	return gone != nil
-}
-
-// StopDaemon ends the daemon that runs c, and passes on what that has printed. It fails as `treecache run` would.
-func (c Cache) StopDaemon() error {
-	if c.away {
-		return errors.New("this job's cache was started on another machine, and only there can it be stopped")
-	}
-	if c.hasLostFiles() {
-		err := syscall.Kill(c.Launcher, syscall.SIGTERM)
-		control.Await(askTime, proc.ID(c.Launcher).Exiting)
-		return errors.Join(errLostFiles, err)
-	}
-	if c.Check() != nil {
-		return errors.Join(errors.New(killed), os.RemoveAll(c.launcherDir()))
-	}
-	log, err := os.Open(c.log())
-	if errors.Is(err, os.ErrNotExist) {
-		return errors.New("this cache belongs to a `treecache run`, which ends it when its command ends")
-	} else if err != nil {
-		return err
-	}
-	defer log.Close()
-	output, outputErr := os.Open(c.output())
-	outcome, err := os.Open(c.outcome())
-	if err := errors.Join(outputErr, err); err != nil {
-		return err
-	}
-	defer output.Close()
-	defer outcome.Close()
-	pid, err := scratch.Owner(c.launcherDir())
-	if err == nil {
-		err = os.Remove(c.output())
-	}
-	if err == nil {
-		err = syscall.Kill(pid, syscall.SIGTERM)
-	}
-	if err != nil {
-		return err
-	}
-	_ = unix.Flock(int(log.Fd()), unix.LOCK_SH)
-	_, outputErr = io.Copy(os.Stdout, output)
-	_, err = io.Copy(os.Stderr, log)
-	if word, _ := io.ReadAll(outcome); string(word) != succeeded {
-		return errors.New(string(word))
-	}
-	return errors.Join(outputErr, err)
 }

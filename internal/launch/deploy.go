@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/launch/wrap"
 )
 
 const (
@@ -40,7 +41,7 @@ var (
 		`taken() { why="another user has made $dir, where this job's ranks would look for treecache"; ` +
 		`echo "` + shellTag.line(message{harmed, "$host", "$why"}) + `"; fail "$why"; }; ` +
 		`echo "` + shellTag.line(message{reachable, "$host", "$" + stepVariable}) + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
-		`why=$(mkdir -m 700 "$dir" 2>&1) || { ` + isOwn("$dir") + ` || { [ -e "$dir" ] || [ -L "$dir" ] && taken; }; ` +
+		`why=$(mkdir -m 700 "$dir" 2>&1) || { ` + wrap.IsOwn("$dir") + ` || { [ -e "$dir" ] || [ -L "$dir" ] && taken; }; ` +
 		`fail "--tmp-dir must be a directory of each host's own: $why"; }; cd "$dir" && [ -O . ] || taken; ` +
 		`why=$(mkdir -m 700 bin 2>&1) || { rmdir "$dir"; fail "$no_room ${why##*: }"; }; trap 'rm -f "$program"; rmdir bin "$dir"' EXIT; `
 	receive = `why=$(head -c "$size" 2>&1 >"$program") || fail "$no_room ${why##*: }"; [ "$(wc -c <"$program")" = "$size" ] || exit 1; `
@@ -49,11 +50,6 @@ var (
 		`[ "$line" = "${line#` + control.GoOnMark + `}" ] || return 0; export ` + heardVariable + `=$line; }; `
 	epilogue = ` chmod 700 "$program"; [ -x "$program" ] || fail "--tmp-dir must let programs run"; exec "$program" ` + AgentCommand + ` "$dir" "$settings" "$host"`
 )
-
-// isOwn returns a shell's test that path is the user's, and no symlink. It has no "!", which tcsh would expand.
-func isOwn(path string) string {
-	return `[ -O "` + path + `" ] && if [ -L "` + path + `" ]; then false; fi`
-}
 
 // bootstrap returns the command that starts an agent, but for its place. It is a seed's if isSeed, and is then given the other seeds' relays.
 func (f *Fleet) bootstrap(isSeed bool, otherSeeds ...string) []string {
@@ -64,7 +60,7 @@ func (f *Fleet) bootstrap(isSeed bool, otherSeeds ...string) []string {
 	settings := f.settings
 	settings.Seeds = otherSeeds
 	encoded, _ := json.Marshal(settings) // never fails
-	return append(shell, "treecache", f.Dir, programName, strconv.Itoa(len(f.executable)), f.sha256, string(encoded))
+	return append(shell, "treecache", f.Dir, wrap.ProgramName, strconv.Itoa(len(f.executable)), f.sha256, string(encoded))
 }
 
 // atPlace completes a bootstrap for a place in tree. An empty host and place are left to Slurm.

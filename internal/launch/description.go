@@ -9,6 +9,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/rpc"
 )
 
@@ -20,7 +21,7 @@ type description struct {
 	// Place is where the nodes are to live.
 	Place prefixPlace
 	// Cache is for the hosts' shims.
-	Cache Cache
+	Cache wrap.Cache
 	// WorkerLauncher is the scheduler's program by which ranks can launch others, or "".
 	WorkerLauncher string
 	// Relays gives the address of that of each of RelayHosts.

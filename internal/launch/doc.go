@@ -16,6 +16,6 @@
 // Package control has the orders and states. If its input ends without "stop", the agent serves until no host has ranks
 // or a launcher. So no cache outlives its job, and a broken connection takes none from running ranks.
 //
-// [Start] is the launcher's side, and [Agent.Run] the agent's. [Cache.Command] then rewrites
+// [Start] is the launcher's side, and [Agent.Run] the agent's. Package wrap then rewrites
 // the user's command line, so that each rank starts through `treecache exec`.
 package launch

@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/contact"
+	"kestrel.example/treecache/internal/launch/wrap"
 )
 
 // leftoverWait is how long ranks get to end after the command that launched them, which may just have killed them.
@@ -23,7 +24,7 @@ func (f *Fleet) Finish() error { return f.end(control.AfterRanks) }
 
 // end ends the cache at once, unless ranks go on. It then ends as ifRanks says.
 func (f *Fleet) end(ifRanks control.Ending) error {
-	if f.onSite() {
+	if f.OnSite() {
 		return f.giveBack(control.AfterLeftovers, leftoverWait)
 	}
 	f.desk.Poll()
@@ -38,7 +39,7 @@ func (f *Fleet) end(ifRanks control.Ending) error {
 // Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
 // the last rank has ended. It waits about as long for that as Stop would, and they then go on without this process.
 func (f *Fleet) Leave() error {
-	if f.onSite() {
+	if f.OnSite() {
 		return f.giveBack(control.AfterRanks, stopTime)
 	}
 	f.desk.Poll()
@@ -130,8 +131,8 @@ func Rejoin(dir, orders string, input io.Reader, output io.Writer) error {
 
 // rejoinScript is given an agent's directory, its contact.LeftDir, a line of orders, and a line that shows that the host is up.
 var rejoinScript = `cd /; unset LD_LIBRARY_PATH LD_PRELOAD; echo "$3"; ` +
-	isOwn("$0") + ` && "$0/` + programName + `" ` + RejoinCommand + ` "$0" "$2"; ` +
-	isOwn("$1") + ` && /bin/cat "$1/` + contact.File + `" && /bin/rm -r "$1"`
+	wrap.IsOwn("$0") + ` && "$0/` + wrap.ProgramName + `" ` + RejoinCommand + ` "$0" "$2"; ` +
+	wrap.IsOwn("$1") + ` && /bin/cat "$1/` + contact.File + `" && /bin/rm -r "$1"`
 
 func (shells) rejoin(ctx context.Context, f *Fleet, host, orders string) []byte {
 	argv := []string{"/bin/sh", "-c", rejoinScript, f.Dir, contact.LeftDir(f.Dir), orders, tagOf(f.Dir).line(message{reachable, host, ""})}

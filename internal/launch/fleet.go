@@ -24,6 +24,7 @@ import (
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/supervisor/resident"
@@ -63,7 +64,7 @@ type Options struct {
 
 // A Fleet is the launcher's handle on the agents of one job.
 type Fleet struct {
-	Cache
+	wrap.Cache
 
 	allocation Allocation
 	transport  transport
@@ -80,7 +81,7 @@ type Fleet struct {
 	pieces     sync.Map // each host's *control.Pieces, which mu guards
 	steps      *ownSteps
 	command    []string // see Options
-	allWrapped bool     // see wrapsAll
+	allWrapped bool     // see wrap.WrapsAll
 
 	// prefixClaim is set if the launch has asked for a centre's prefix, and got it.
 	prefixClaim *listener.Claim
@@ -128,7 +129,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())
 	}
-	if o.Script && !f.onSite() && f.onHost() && fuse.IsBare(f.Prefix) { // the trial step may have failed
+	if o.Script && !f.OnSite() && f.OnHost() && fuse.IsBare(f.Prefix) { // the trial step may have failed
 		return nil, errors.Join(errOwnMounts, f.Stop())
 	}
 	f.showPrefix()
@@ -138,10 +139,10 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
-		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
+		Cache:      wrap.Cache{Dir: dir, Job: wrap.SchedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, transport: shells{}, hosts: a.Names(), tracker: newTracker(a.Names()), notify: o.Notify,
 		pass: rand.Text(), steps: &ownSteps{numbers: map[int]bool{}},
-		command: o.Command, allWrapped: wrapsAll(o.Command),
+		command: o.Command, allWrapped: wrap.WrapsAll(o.Command),
 		described: make(chan struct{}),
 		stopping:  make(chan struct{}), ended: make(chan struct{}),
 	}
@@ -160,8 +161,8 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 		return nil, err
 	}
 	f.sha256 = fmt.Sprintf("%x", sha256.Sum256(f.executable))
-	if f.claim, err = scratch.Make(f.launcherDir()); err == nil {
-		err = cmp.Or(f.makeShims(self), f.desk.ServeRuns(f.launcherDir()))
+	if f.claim, err = scratch.Make(f.LauncherDir()); err == nil {
+		err = cmp.Or(f.MakeShims(self), f.desk.ServeRuns(f.LauncherDir()))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--tmp-dir: %w", err)
@@ -280,7 +281,7 @@ func whyTemporary(a Allocation, parent string) string {
 		return "the job does not have whole nodes (--exclusive)"
 	}
 	numbers := strings.FieldsFunc(parent, func(r rune) bool { return !unicode.IsDigit(r) })
-	if id, _, _ := strings.Cut(schedulersJob(), "."); slices.Contains(numbers, id) {
+	if id, _, _ := strings.Cut(wrap.SchedulersJob(), "."); slices.Contains(numbers, id) {
 		return "--tmp-dir is named after the job"
 	}
 	return ""

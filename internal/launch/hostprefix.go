@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -92,6 +93,6 @@ func (h *hostPrefix) take(p prefixPlace) (state string, err error) {
 	// Ranks find their node through a link in the launch's own directory. By the stable name
 	// they could join the node of another job, with another snapshot.
 	node := os.Symlink(string(supervisor.SlotDir(p.State, 0)), string(supervisor.SlotDir(h.dir, 0)))
-	bin := filepath.Dir(programName) // see Cache.lastingProgram
+	bin := filepath.Dir(wrap.ProgramName) // see Cache.lastingProgram
 	return p.State, cmp.Or(node, os.MkdirAll(p.State, 0o700), os.Symlink(filepath.Join(h.dir, bin), filepath.Join(p.State, bin)), p.linkOtherNames())
 }

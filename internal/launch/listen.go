@@ -25,6 +25,7 @@ import (
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
@@ -131,7 +132,7 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 	switch err := c.Receive(&r, askTime); {
 	case err != nil:
 	case r.Compare != "":
-		_ = c.Send(likeness{s.program(), owned.Private(Cache{Dir: r.Compare}.launcherDir()) == nil, ownGroups()})
+		_ = c.Send(likeness{s.program(), owned.Private(wrap.Cache{Dir: r.Compare}.LauncherDir()) == nil, ownGroups()})
 	case r.Claim && s.voter != nil:
 		s.voter.Serve(c)
 	case r.Handover != nil:
@@ -327,7 +328,7 @@ func install(r agentRequest) error {
 		}
 		return err
 	}
-	file := Cache{Dir: r.Dir}.program()
+	file := wrap.Cache{Dir: r.Dir}.Program()
 	program, err := readProgram(ownProgram)
 	if err = cmp.Or(err, os.Mkdir(filepath.Dir(file), 0o700), os.WriteFile(file, program, 0o700)); err != nil { //nolint:gosec // a program
 		withdraw(r.Dir)
@@ -350,7 +351,7 @@ func Tidy() error {
 		stopping.Go(func() {
 			_ = contact.Rejoin(dir, strings.NewReader(control.EndMark+"\n"), io.Discard) // it may have ended by itself
 			scratch.Discard(dir)
-			scratch.Discard(Cache{Dir: dir}.launcherDir())
+			scratch.Discard(wrap.Cache{Dir: dir}.LauncherDir())
 			scratch.Sweep(filepath.Dir(dir))
 		})
 	}

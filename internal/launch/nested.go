@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"kestrel.example/treecache/internal/launch/wrap"
 )
 
 // Slurm numbers a job's steps in order. So a step that a rank has started shows as a number that the launch cannot account for.
@@ -51,7 +53,7 @@ func (f *Fleet) RanOtherSteps(up []string) bool {
 	out, _ := f.allocation.Command(ctx, up[rand.N(len(up))], argv).Output() // what it says is all that counts
 	next, err := strconv.Atoi(strings.TrimSpace(string(out)))
 	own := 1
-	if f.command[0] == ExecMark { // it is a rank itself, with no launcher
+	if f.command[0] == wrap.ExecMark { // it is a rank itself, with no launcher
 		own = 0
 	}
 	return err != nil || f.steps.othersBefore(next) > own

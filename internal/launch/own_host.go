@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
@@ -69,7 +70,7 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 // To start the job's own cache for that would take the prefix from the launch that is about to begin.
 func seeksProgram(thread int) bool {
 	file, found := job.CutSitePrefix(fuse.PathAskedBy(thread))
-	if !found || filepath.Base(file) != filepath.Base(programName) {
+	if !found || filepath.Base(file) != filepath.Base(wrap.ProgramName) {
 		return false
 	}
 	result := make(chan error, 1)

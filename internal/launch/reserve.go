@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/sys/owned"
 )
@@ -28,8 +29,8 @@ func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p 
 	}
 	const here = "this machine"
 	apart := f.isApart()
-	if apart && worksHere(f.command) {
-		return p, errOutsideHosts
+	if apart && wrap.WorksHere(f.command) {
+		return p, wrap.ErrOutsideHosts
 	}
 
 	p.Base = scratch.BaseIn(o.Parent)
@@ -125,10 +126,10 @@ func (f *Fleet) reserve(p prefixPlace) error {
 // linkLastingProgram is for mpirun's srun, which may look for the daemons' wrapper on this machine.
 func (f *Fleet) linkLastingProgram() error {
 	self, err := os.Executable()
-	if err = cmp.Or(err, os.MkdirAll(filepath.Dir(f.lastingProgram()), 0o700)); err != nil {
+	if err = cmp.Or(err, os.MkdirAll(filepath.Dir(f.LastingProgram()), 0o700)); err != nil {
 		return err
 	}
-	return linkOnce(self, f.lastingProgram())
+	return linkOnce(self, f.LastingProgram())
 }
 
 // isApart reports whether this machine is none of the launch's hosts, as a login node is.
@@ -145,7 +146,7 @@ func (f *Fleet) reserveDir() error {
 	if err = cmp.Or(err, f.hold(f.Dir)); err != nil {
 		return err
 	}
-	return cmp.Or(os.Mkdir(filepath.Dir(f.program()), 0o700), os.Symlink(self, f.program()))
+	return cmp.Or(os.Mkdir(filepath.Dir(f.Program()), 0o700), os.Symlink(self, f.Program()))
 }
 
 // hold makes a directory, which lasts until release.

@@ -5,13 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/hosts"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/rpc"
 )
@@ -20,49 +19,10 @@ import (
 // snapshot there, wrapped or not. When it gives the prefix back, the next use gets another snapshot.
 // So all hosts decide that together, in package handover.
 
-// onSite reports whether c has the centre's prefix.
-func (c Cache) onSite() bool { return c.Prefix == job.SitePrefix }
-
-// stepsAreChecked reports whether an installation may refuse a step in dir, which Slurm would start in /tmp.
-func stepsAreChecked(dir string) bool {
-	_, err := rpc.Ask()
-	return err == nil || job.Within(dir, job.SitePrefix) // a login node has no site helper
-}
-
-// closedToSlurm returns the directories that only the job's user can enter.
-func (c Cache) closedToSlurm() []string {
-	return append([]string{c.Prefix, job.SitePrefix}, c.Covered...)
-}
-
-// Both of these stand for srun's --chdir. The second outranks the first, even if it is empty.
-const remoteDirVariable, workingDirVariable = "SLURM_REMOTE_CWD", "SLURM_WORKING_DIR"
-
-// SrunsDir returns the --chdir that srun takes from its variables.
-func SrunsDir(environ []string) string {
-	if slices.ContainsFunc(environ, func(setting string) bool { return strings.HasPrefix(setting, workingDirVariable+"=") }) {
-		return job.Getenv(environ, workingDirVariable)
-	}
-	return job.Getenv(environ, remoteDirVariable)
-}
-
-// startDaemonsElsewhere sets one of them, if the step of mpirun's daemons would be refused for its working directory, or would be
-// alone in looking it up on storage. They enter their ranks' directory by themselves. It returns the wrapper's options that undo that.
-func (c Cache) startDaemonsElsewhere(ranksStartInCache bool) []string {
-	cwd, _ := syscall.Getwd() // with none, mpirun says so
-	wanted := ranksStartInCache || job.WithinAny(cwd, c.closedToSlurm()) && stepsAreChecked(cwd)
-	if dir, isSet := os.LookupEnv(workingDirVariable); wanted && isSet && os.Setenv(workingDirVariable, "/") == nil {
-		return []string{"--set", workingDirVariable + "=" + dir}
-	}
-	if wanted && os.Getenv(remoteDirVariable) == "" && os.Setenv(remoteDirVariable, "/") == nil {
-		return []string{"--unset", remoteDirVariable}
-	}
-	return nil
-}
-
 // SitePrefixIsFree reports whether a launch from here can expect to get it.
 func SitePrefixIsFree() bool {
 	state, err := rpc.Ask()
-	return err == nil && state.ID == schedulersJob() && state.Owner == ""
+	return err == nil && state.ID == wrap.SchedulersJob() && state.Owner == ""
 }
 
 // SpareSitePrefix has command and the environment name the prefix by its mark, and any other way there lead to storage, until restore is called.
@@ -137,16 +97,6 @@ func (f *Fleet) tenancy(spec *job.Spec, own string) handover.Tenancy {
 	return t
 }
 
-// finishedFile appears in a host's directory when its cache only serves what the launch has left running.
-const finishedFile = "finished"
-
 func (a *agent) finish() {
-	_ = os.Symlink("the launch", filepath.Join(a.Dir, finishedFile)) // that needs no room on the disk
-}
-
-// IsOver reports whether the launch of c has finished, so that a new `run` or `start` is outside it.
-// One of a step's several ranks is still inside, since each cannot start a cache of its own.
-func (c Cache) IsOver() bool {
-	_, goesOn := os.Lstat(filepath.Join(c.Dir, finishedFile))
-	return goesOn == nil && !hosts.IsOneOfManyRanks()
+	_ = os.Symlink("the launch", filepath.Join(a.Dir, wrap.FinishedFile)) // that needs no room on the disk
 }

@@ -91,7 +91,7 @@ func (f *Fleet) track(m message) (lost bool) {
 	if !isNews || m.stage != failed || !f.serving.Load() {
 		return false
 	}
-	f.noteLoss()
+	f.NoteLoss()
 	f.forward("lost touch with " + m.host + ": " + m.detail)
 	return true
 }

@@ -36,7 +36,7 @@ func stepCommand(tree relay.Tree, hosts, bootstrap []string) []string {
 
 // startStep runs one step on r's hosts, and starts its spares.
 func (f *Fleet) startStep(ctx context.Context, seeds []string, r *hosts.Roll) {
-	list, err := os.CreateTemp(f.launcherDir(), "hosts-") // their names may be too long for an argument
+	list, err := os.CreateTemp(f.LauncherDir(), "hosts-") // their names may be too long for an argument
 	if err == nil {
 		_, err = fmt.Fprintln(list, strings.Join(r.Hosts, "\n"))
 		err = errors.Join(err, list.Close())

@@ -19,6 +19,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/rpc"
@@ -44,7 +45,7 @@ func SrunProlog(ctx context.Context) error {
 	}
 	// Slurm would start the tasks all the same, and only then kill them. To kill srun now would leave the step holding its CPUs.
 	defer step.outwaitCredential(ctx)
-	cancel := exec.CommandContext(ctx, step.commands+"/scancel", schedulersJob()+"."+os.Getenv(stepVariable))
+	cancel := exec.CommandContext(ctx, step.commands+"/scancel", wrap.SchedulersJob()+"."+os.Getenv(stepVariable))
 	return errors.Join(unix.Prlimit(os.Getppid(), unix.RLIMIT_LOCKS, &refusedMark, nil), cancel.Run())
 }
 
@@ -126,7 +127,7 @@ func (s hookedStep) refuse(ctx context.Context) bool {
 			}
 		}
 	}
-	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, schedulersJob(), refusalFile(), why)) || why == "" {
+	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, wrap.SchedulersJob(), refusalFile(), why)) || why == "" {
 		return false
 	}
 	fmt.Fprintln(os.Stderr, "treecache:", why)
@@ -146,7 +147,7 @@ func (s hookedStep) isCoveredElsewhere(ctx context.Context, dir string) bool {
 		return target
 	})
 	return slices.ContainsFunc(ends, func(end string) bool {
-		return errors.Is(s.send(ctx, schedulersJob()+"."+os.Getenv(stepVariable), rpc.Covers+end+"/probe", ""), unix.ENOTDIR)
+		return errors.Is(s.send(ctx, wrap.SchedulersJob()+"."+os.Getenv(stepVariable), rpc.Covers+end+"/probe", ""), unix.ENOTDIR)
 	})
 }
 
@@ -157,7 +158,7 @@ var eachTasksFile = regexp.MustCompile(`[^%]%\d*[utnN]`)
 // Any other failure, as for a node that is down, tells nothing.
 func hasHolders(sending error) bool {
 	j, none := rpc.ReadJob()
-	return !errors.Is(sending, unix.ENOENT) || none == nil && j.ID == schedulersJob()
+	return !errors.Is(sending, unix.ENOENT) || none == nil && j.ID == wrap.SchedulersJob()
 }
 
 // send writes a file on each host of a job or step.
@@ -236,7 +237,7 @@ func componentsOf(srun fuse.Start) []cmdline.Component {
 
 // taskDirs returns the directory of each of a step's components.
 func taskDirs(srun fuse.Start) (dirs []string) {
-	dir := SrunsDir(srun.Environ)
+	dir := wrap.SrunsDir(srun.Environ)
 	for _, component := range componentsOf(srun) {
 		if dir = cmp.Or(component.Options["chdir"], dir); !filepath.IsAbs(dir) {
 			dir = srun.Dir + "/" + dir

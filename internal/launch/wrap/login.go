@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ const LauncherCommand = "exec-launcher"
 // SeekLauncher takes what Command and Environ have returned for command, and puts LauncherCommand in where that is needed.
 func (c Cache) SeekLauncher(command, argv, environ []string) (_, _ []string, _ error) {
 	typed, at := os.Getenv("PATH"), cmdline.FirstProgram(command)
-	if c.onHost() || !strings.Contains(typed, job.PrefixMark) || !wrapsAll(command) || at < 0 {
+	if c.OnHost() || !strings.Contains(typed, job.PrefixMark) || !WrapsAll(command) || at < 0 {
 		return argv, environ, nil
 	}
 	prefix := c.Prefix
@@ -35,7 +35,7 @@ func (c Cache) SeekLauncher(command, argv, environ []string) (_, _ []string, _ e
 // BecomeLauncher replaces this program with command, which gets prefix for each mark in its PATH. It returns only if that fails.
 func BecomeLauncher(prefix string, command []string) error {
 	environ := withPath(os.Environ(), func(dirs string) string { return strings.ReplaceAll(dirs, job.PrefixMark, prefix) })
-	_ = os.Setenv("PATH", strings.ReplaceAll(cmp.Or(os.Getenv("PATH"), defaultPath), job.PrefixMark, "")) // it is a valid value
+	_ = os.Setenv("PATH", strings.ReplaceAll(cmp.Or(os.Getenv("PATH"), DefaultPath), job.PrefixMark, "")) // it is a valid value
 	path, err := rank.Find(command[0])
 	if err != nil {
 		return err
@@ -43,8 +43,8 @@ func BecomeLauncher(prefix string, command []string) error {
 	return rank.ExecFile(path, command, environ)
 }
 
-// defaultPath is what execvp searches if there is no PATH, as after `env -i`.
-const defaultPath = "/bin:/usr/bin"
+// DefaultPath is what execvp searches if there is no PATH, as after `env -i`.
+const DefaultPath = "/bin:/usr/bin"
 
 // withPath returns environ with its PATH changed.
 func withPath(environ []string, change func(dirs string) string) []string {

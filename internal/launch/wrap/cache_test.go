@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"fmt"
@@ -124,11 +124,11 @@ func TestRanksThatCannotBeWrappedAreNeverStartedInTmp(t *testing.T) {
 
 func TestTheMarksWordsSurviveATaskFarm(t *testing.T) {
 	c := Cache{Dir: t.TempDir()}
-	require.NoError(t, os.Mkdir(filepath.Dir(c.program()), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, readyFile), nil, 0o600))
+	require.NoError(t, os.Mkdir(filepath.Dir(c.Program()), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, ReadyFile), nil, 0o600))
 	// Another test's fork could keep a file that this process writes from being run.
 	const program = "#!/bin/sh\nkill -KILL $3; shift 3; echo \"$@\"\n"
-	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod 700 "$0"`, c.program(), program).Run())
+	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod 700 "$0"`, c.Program(), program).Run())
 	words := append(c.lateExec(), "task")
 	for _, placeholder := range []string{"%", "@", "_", "{}", "R"} {
 		assert.NotContains(t, words[slices.Index(words, "-c")+1], placeholder)

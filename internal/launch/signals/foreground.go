@@ -1,4 +1,5 @@
-package launch
+// Package signals runs the user's command so that it gets each signal once, as it would with no cache.
+package signals
 
 import (
 	"context"

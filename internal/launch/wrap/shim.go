@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"cmp"
@@ -27,17 +27,17 @@ var submitters = []string{"sbatch", "salloc", "qsub"}
 // checkSubmitters refuses a command that names a submitter by its path at one of those places, and so passes its shim.
 func (c Cache) checkSubmitters(command []string, places ...int) error {
 	for i, word := range command {
-		if name := filepath.Base(word); slices.Contains(places, i) && name != word && slices.Contains(submitters, name) && !c.onSite() {
+		if name := filepath.Base(word); slices.Contains(places, i) && name != word && slices.Contains(submitters, name) && !c.OnSite() {
 			return fmt.Errorf("%q would give its job paths under a prefix that ends with this launch; write plain %s", word, name)
 		}
 	}
 	return nil
 }
 
-func (c Cache) shims() string { return filepath.Join(c.launcherDir(), "bin") }
+func (c Cache) shims() string { return filepath.Join(c.LauncherDir(), "bin") }
 
-// makeShims makes one for each launcher and submitter that this machine has.
-func (c *Cache) makeShims(program string) error {
+// MakeShims makes one for each launcher and submitter that this machine has.
+func (c *Cache) MakeShims(program string) error {
 	var err error
 	if c.ShimPath, err = job.ThroughSelf(c.shims()); err != nil {
 		return err
@@ -51,21 +51,22 @@ func (c *Cache) makeShims(program string) error {
 	return err
 }
 
-// makeHostShims makes those in job.HostShims. They leave out mpirun, by whose path programs find the rest of MPI.
-// They are hard links, so that one keeps its name when a rank resolves its path.
-func (c Cache) makeHostShims(d *description) error {
+// MakeHostShims makes those in job.HostShims. They leave out mpirun, by whose path programs find the rest of MPI.
+// Launchers is the launcher's own Cache, and workerLauncher the scheduler's program by which ranks can launch others, or "".
+// The shims are hard links, so that one keeps its name when a rank resolves its path.
+func (c Cache) MakeHostShims(spec *job.Spec, launchers Cache, workerLauncher string) error {
 	names := job.Submitters()
-	if d.WorkerLauncher != "" && d.Cache.Namespaced { // or its workers would read live storage for a tree in place
-		names = append(names, d.WorkerLauncher)
+	if workerLauncher != "" && launchers.Namespaced { // or its workers would read live storage for a tree in place
+		names = append(names, workerLauncher)
 	}
-	if len(names) == 0 || d.Spec.Lasting || d.Spec.SitePrefix && !d.Cache.Software {
+	if len(names) == 0 || spec.Lasting || spec.SitePrefix && !launchers.Software {
 		return nil
 	}
-	note := shimNote{Cache: d.Cache}
+	note := shimNote{Cache: launchers}
 	note.Cache.Partial = true // it was described before any host was ready
 	err := cmp.Or(note.write(c.Dir), os.Mkdir(c.Dir+job.HostShims, 0o700))
 	for _, name := range names {
-		err = cmp.Or(err, os.Link(c.program(), filepath.Join(c.Dir, job.HostShims, name)))
+		err = cmp.Or(err, os.Link(c.Program(), filepath.Join(c.Dir, job.HostShims, name)))
 	}
 	return err
 }
@@ -109,7 +110,7 @@ func (c Cache) describeToShims() error {
 	for _, name := range slices.Concat(launchers, submitters) {
 		note.Real[name], _ = exec.LookPath(name) // or else it has no shim
 	}
-	return note.write(c.launcherDir())
+	return note.write(c.LauncherDir())
 }
 
 // LeaveShims takes all shims off PATH, and returns the real command that this shim stands for. With that it returns the
@@ -138,7 +139,7 @@ func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 	if _, err := cmdline.Parse(command); errors.Is(err, cmdline.ErrNoLauncher) { // as for `flux jobs`
 		return command, c, false, nil
 	}
-	now := schedulersJob()
+	now := SchedulersJob()
 	namesJob := func(word string) bool { return strings.HasPrefix(word, "--jobid") }
 	if name == "srun" && c.Job != "" && now == "" && !slices.ContainsFunc(command, namesJob) { // it makes a new job
 		return command, c, false, leaveJob(c.Prefix, command)
@@ -173,7 +174,7 @@ func leaveJob(prefix string, command []string) error {
 	}
 	for _, setting := range os.Environ() {
 		name, value, _ := strings.Cut(setting, "=")
-		if slices.Contains(ours, name) || (name == orteAgent || name == prteAgent) && strings.Contains(value, programName+" exec ") {
+		if slices.Contains(ours, name) || (name == orteAgent || name == prteAgent) && strings.Contains(value, ProgramName+" exec ") {
 			_ = os.Unsetenv(name)
 		} else {
 			_ = os.Setenv(name, plain(value)) // it fails only for one with no name

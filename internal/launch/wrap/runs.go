@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"kestrel.example/treecache/internal/control/runs"
@@ -7,9 +7,9 @@ import (
 
 // BeginRun has errors in this process's later children reported to it. End returns the first of them.
 func (c Cache) BeginRun(command []string) (end func() error, err error) {
-	if worksHere(command) && !c.onHost() && !c.onSite() {
-		return nil, errOutsideHosts
+	if WorksHere(command) && !c.OnHost() && !c.OnSite() {
+		return nil, ErrOutsideHosts
 	}
 	_, noLauncher := cmdline.Parse(command)
-	return runs.Begin(c.launcherDir(), noLauncher == nil)
+	return runs.Begin(c.LauncherDir(), noLauncher == nil)
 }

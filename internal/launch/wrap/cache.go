@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"cmp"
@@ -27,10 +27,10 @@ const (
 	// These name the command by which Open MPI starts its daemons.
 	orteAgent, prteAgent = "OMPI_MCA_orte_launch_agent", "PRTE_MCA_prte_launch_agent"
 
-	// readyFile appears in a host's directory when its ranks may start.
-	readyFile = "ready"
-	// programName is where that directory has this program.
-	programName = "bin/treecache"
+	// ReadyFile appears in a host's directory when its ranks may start.
+	ReadyFile = "ready"
+	// ProgramName is where that directory has this program.
+	ProgramName = "bin/treecache"
 )
 
 // A Cache is what a command must know of a running cache to use it.
@@ -65,31 +65,34 @@ type Cache struct {
 	away bool
 }
 
-func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
+// SchedulersJob is job.SchedulersJob, for this process.
+func SchedulersJob() string { return job.SchedulersJob(os.Environ()) }
 
-// launcherDir is the launcher's own directory, on its own machine. Away from there, the agent's has what a step cannot do without.
-func (c Cache) launcherDir() string {
+// LauncherDir is the launcher's own directory, on its own machine. Away from there, the agent's has what a step cannot do without.
+func (c Cache) LauncherDir() string {
 	if c.away {
 		return c.Dir
 	}
 	return c.Dir + "-launcher"
 }
 
-func (c Cache) program() string { return filepath.Join(c.Dir, programName) }
+// Program is where each host has treecache.
+func (c Cache) Program() string { return filepath.Join(c.Dir, ProgramName) }
 
-// onHost reports whether this machine is one of the job's hosts.
-func (c Cache) onHost() bool {
+// OnHost reports whether this machine is one of the job's hosts.
+func (c Cache) OnHost() bool {
 	if owned.Private(c.Dir) != nil {
 		return false
 	}
-	program, absent := os.Lstat(c.program())
+	program, absent := os.Lstat(c.Program())
 	return absent == nil && program.Mode().IsRegular() // see reserveDir
 }
 
 // lossFile appears when a host has been lost, and with it the directory that ranks would run this program from.
-func (c Cache) lossFile() string { return filepath.Join(c.launcherDir(), "lost") }
+func (c Cache) lossFile() string { return filepath.Join(c.LauncherDir(), "lost") }
 
-func (c Cache) noteLoss() { _ = os.Symlink("a host", c.lossFile()) } // it may be there already
+// NoteLoss tells later steps that a host has been lost.
+func (c Cache) NoteLoss() { _ = os.Symlink("a host", c.lossFile()) } // it may be there already
 
 // lacksHosts reports whether some host may not have the launch's directory.
 func (c Cache) lacksHosts() bool {
@@ -106,7 +109,7 @@ func (c Cache) Variables() []string {
 // Environ returns the environment for the user's command.
 func (c Cache) Environ(command []string) []string {
 	own := job.Fill(os.Environ(), c.Prefix)
-	if line, err := cmdline.Parse(command); err == nil && wrapsFirst(line, nil, slices.Index(command, ExecMark)) && !c.onHost() { // the launcher's own searches would try the prefix here, so it is left to the ranks' wrapper
+	if line, err := cmdline.Parse(command); err == nil && wrapsFirst(line, nil, slices.Index(command, ExecMark)) && !c.OnHost() { // the launcher's own searches would try the prefix here, so it is left to the ranks' wrapper
 		for i, setting := range os.Environ() {
 			if name, _, _ := strings.Cut(setting, "="); slices.Contains(job.SearchPaths, name) {
 				own[i] = setting
@@ -118,7 +121,7 @@ func (c Cache) Environ(command []string) []string {
 	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
 	environ := slices.Concat([]string{"PALS_TRANSFER=false"}, own, c.Variables())
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a rank.
-	if agent, ok := c.mpiAgent(c.lastingProgram()); c.OpenMPI && ok {
+	if agent, ok := c.mpiAgent(c.LastingProgram()); c.OpenMPI && ok {
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
 	return environ
@@ -137,7 +140,7 @@ func (c Cache) wrapper(options ...string) []string {
 	if c.lacksHosts() {
 		return slices.Concat(c.lateExec(), options, []string{"--"})
 	}
-	return slices.Concat([]string{c.program(), "exec"}, options, []string{"--"})
+	return slices.Concat([]string{c.Program(), "exec"}, options, []string{"--"})
 }
 
 // cachedWorkDir returns the directory of a line's ranks if the way there leads through a cache, where Slurm may not see it yet,
@@ -183,7 +186,7 @@ func wrapsFirst(line cmdline.Line, parseErr error, mark int) bool {
 // other command than a launcher's, it puts the shims on this process's PATH.
 func (c Cache) Command(command []string, warn func(format string, args ...any)) (argv []string, err error) {
 	command = job.Fill(command, c.Prefix)
-	if dirs, ok := os.LookupEnv("PATH"); ok && c.onHost() { // for this process's own search for the launcher
+	if dirs, ok := os.LookupEnv("PATH"); ok && c.OnHost() { // for this process's own search for the launcher
 		_ = os.Setenv("PATH", job.Fill([]string{dirs}, c.Prefix)[0]) // it was a valid value
 	}
 	if command, err = c.seekAsSrun(command); err != nil {
@@ -271,10 +274,10 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		return command, nil
 	}
 	if errors.Is(err, cmdline.ErrNoLauncher) {
-		if c.onHost() {
+		if c.OnHost() {
 			command = append(wrapper, command...) // a plain command on one of the job's hosts is a rank itself
 		}
-		if c.away || c.onSite() && !c.Software { // it has no shims here, or no rank needs a wrapper
+		if c.away || c.OnSite() && !c.Software { // it has no shims here, or no rank needs a wrapper
 			return command, nil
 		}
 		if shims, _ := os.ReadDir(c.shims()); len(shims) > 0 || !c.Remote {
@@ -291,7 +294,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		return nil, errors.New("the ranks would not see what is cached in place: " + remedy)
 	case c.Namespaced || c.Software:
 		warn("the ranks that this command launches will read straight from storage, except for paths with the prefix: %s", remedy)
-	case c.Partial && !c.onSite():
+	case c.Partial && !c.OnSite():
 		warn("ranks on hosts that are not ready will find no files under the prefix: %s", remedy)
 	}
 	return command, nil

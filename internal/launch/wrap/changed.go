@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"context"
@@ -14,16 +14,19 @@ import (
 )
 
 // These are in the launcher's own directory, which is new for each launch.
-const changedSocket, installedFile = "changed.socket", "installed"
+const (
+	changedSocket = "changed.socket"
+	InstalledFile = "installed"
+)
 
 // PrepareSteps keeps what later steps must know, such as what Installed returns.
 func (c Cache) PrepareSteps(installed software.Installed) error {
-	return errors.Join(c.describeToShims(), os.WriteFile(filepath.Join(c.launcherDir(), installedFile), job.Encode(installed), 0o600))
+	return errors.Join(c.describeToShims(), os.WriteFile(filepath.Join(c.LauncherDir(), InstalledFile), job.Encode(installed), 0o600))
 }
 
 // Installed returns the job's environments as they were when c started.
 func (c Cache) Installed() (*software.Installed, error) {
-	data, err := os.ReadFile(filepath.Join(c.launcherDir(), installedFile))
+	data, err := os.ReadFile(filepath.Join(c.LauncherDir(), InstalledFile))
 	if err != nil {
 		return nil, fmt.Errorf("find what the running cache holds: %w", err)
 	}
@@ -32,8 +35,8 @@ func (c Cache) Installed() (*software.Installed, error) {
 
 // AnswerChanged has Cache.Changed return what changed does, until ctx ends. Steps ask the
 // launcher, since only it can reach the job from a login node.
-func (f *Fleet) AnswerChanged(ctx context.Context, changed func() []string) error {
-	listener, err := job.ListenIn(f.launcherDir(), changedSocket)
+func (c Cache) AnswerChanged(ctx context.Context, changed func() []string) error {
+	listener, err := job.ListenIn(c.LauncherDir(), changedSocket)
 	if err != nil {
 		return err
 	}
@@ -50,7 +53,7 @@ func (f *Fleet) AnswerChanged(ctx context.Context, changed func() []string) erro
 // Changed returns the user's files that have changed since c served them, if it learns of any in time.
 func (c Cache) Changed() (files []string) {
 	const timeout = 5 * time.Second
-	if launcher, err := job.DialIn(c.launcherDir(), changedSocket); err == nil {
+	if launcher, err := job.DialIn(c.LauncherDir(), changedSocket); err == nil {
 		defer launcher.Close()
 		_ = launcher.SetDeadline(time.Now().Add(timeout))
 		_ = gob.NewDecoder(launcher).Decode(&files)

@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"os"
@@ -8,9 +8,9 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 )
 
-// cachesDaemonsOf reports whether command is an mpirun whose daemons should be wrapped. While even
+// CachesDaemonsOf reports whether command is an mpirun whose daemons should be wrapped. While even
 // one host is late none of them can be, and so each would load Open MPI from storage.
-func (c Cache) cachesDaemonsOf(command []string) bool {
+func (c Cache) CachesDaemonsOf(command []string) bool {
 	line, err := cmdline.Parse(command)
 	return c.OpenMPI && err == nil && !line.Srun && !line.Flux
 }
@@ -31,13 +31,13 @@ func (c Cache) spawnAgent() (_ string, ok bool) {
 	if installed, err := os.Executable(); err == nil && !c.Remote && !strings.Contains(installed, " ") {
 		return c.mpiAgent(installed)
 	}
-	return c.mpiAgent(c.lastingProgram())
+	return c.mpiAgent(c.LastingProgram())
 }
 
-// lastingProgram names each host's copy of this program in a variable, which a later job may inherit. See scratch.Base.
-func (c Cache) lastingProgram() string {
-	if c.onSite() {
-		return c.program()
+// LastingProgram names each host's copy of this program in a variable, which a later job may inherit. See scratch.Base.
+func (c Cache) LastingProgram() string {
+	if c.OnSite() {
+		return c.Program()
 	}
-	return filepath.Join(c.Prefix, "../..", programName)
+	return filepath.Join(c.Prefix, "../..", ProgramName)
 }

@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"debug/elf"
@@ -27,13 +27,13 @@ func (c Cache) BecomeItsBuild() error {
 
 // ownProgram returns this host's copy of the program that started c, or else the launcher's own. It is "" if that is hidden.
 func (c Cache) ownProgram() string {
-	if info, err := os.Lstat(c.program()); err == nil && info.Mode().IsRegular() && owned.Private(c.Dir) == nil {
-		return c.program()
+	if info, err := os.Lstat(c.Program()); err == nil && info.Mode().IsRegular() && owned.Private(c.Dir) == nil {
+		return c.Program()
 	}
 	// ShimPath leads through the launcher, so it shows whether /proc gives that the ID which it has noted.
 	through, _ := os.Stat(c.ShimPath)
 	shims, _ := os.Stat(c.shims())
-	if pid, err := scratch.Owner(c.launcherDir()); err == nil && os.SameFile(through, shims) {
+	if pid, err := scratch.Owner(c.LauncherDir()); err == nil && os.SameFile(through, shims) {
 		return procfs.Path(pid, "exe")
 	}
 	return ""

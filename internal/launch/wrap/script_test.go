@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"strings"
@@ -12,9 +12,9 @@ import (
 
 func TestAScriptIsWhatStartsStepsItself(t *testing.T) {
 	here := []hostlist.Host{{Name: "localhost"}}
-	alone, inJob := Allocation{Hosts: here}, Allocation{Hosts: here, Slurm: &hosts.Slurm{}}
+	alone, inJob := hosts.Allocation{Hosts: here}, hosts.Allocation{Hosts: here, Slurm: &hosts.Slurm{}}
 	for _, c := range []struct {
-		on            Allocation
+		on            hosts.Allocation
 		command       string
 		shell, script bool
 	}{

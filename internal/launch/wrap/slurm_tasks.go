@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"cmp"
@@ -85,7 +85,7 @@ func countOption(c cmdline.Component, group string, environ []string) string {
 	perTask, _ := strconv.Atoi(cmp.Or( // none is 0
 		c.Options["cpus-per-task"], inTRES(c.Options["tres-per-task"]), variable("SLURM_CPUS_PER_TASK"), inTRES(variable("SLURM_TRES_PER_TASK"))))
 	onePerName := strings.HasPrefix(cmp.Or(c.Options["distribution"], variable("SLURM_DISTRIBUTION")), "arbitrary")
-	inOtherJob := cmp.Or(c.Options["jobid"], schedulersJob()) != schedulersJob()
+	inOtherJob := cmp.Or(c.Options["jobid"], SchedulersJob()) != SchedulersJob()
 	if perTask <= 0 || hasAny(needNoCount) || onePerName || inOtherJob {
 		return ""
 	}

@@ -1,4 +1,4 @@
-package launch
+package wrap
 
 import (
 	"errors"
@@ -26,7 +26,7 @@ const EnvironFlag = "environ-of"
 // the remaining arguments. A shell drops and rewrites variables, so it leaves a stopped copy of itself that shows what it was given.
 var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p uname -n)" >&2; exit 125; }; unset LD_LIBRARY_PATH LD_PRELOAD; i=0; ` +
 	`until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || give_up "did not start"; command -p sleep 1; done; ` +
-	isOwn("${0%/*}") + ` && [ -O "$0" ] || give_up "has a directory of another user in its place"; ` +
+	IsOwn("${0%/*}") + ` && [ -O "$0" ] || give_up "has a directory of another user in its place"; ` +
 	`{ read -r self _ </proc/self/stat; while kill -STOP "$self"; do :; done; } & ` +
 	`program=$2; shift 2; exec "$program" exec --` + EnvironFlag + ` $! "$@"`
 
@@ -40,7 +40,7 @@ func (c Cache) lateExec() []string {
 	for range mostShells {
 		script = "$1 " + shellescape.Quote(script)
 	}
-	return append(hosts.SystemShell(), "-c", script, filepath.Join(c.Dir, readyFile), "eval", c.program())
+	return append(hosts.SystemShell(), "-c", script, filepath.Join(c.Dir, ReadyFile), "eval", c.Program())
 }
 
 // placeholders matches what the script carries as octal escapes, since a launcher such as `xargs -I%` would write over it.
@@ -77,4 +77,9 @@ func TakeEnviron(child int) error {
 		}
 	}
 	return nil
+}
+
+// IsOwn returns a shell's test that path is the user's, and no symlink. It has no "!", which tcsh would expand.
+func IsOwn(path string) string {
+	return `[ -O "` + path + `" ] && if [ -L "` + path + `" ]; then false; fi`
 }
