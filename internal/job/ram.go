@@ -2,45 +2,49 @@ package job
 
 import (
 	"io/fs"
+	"os"
 	"path"
 	"strconv"
 	"strings"
 )
 
 // RAM returns the most bytes of memory that this process's job may use on the
-// machine whose files are in root, and how many of them it could still get. A scheduler
+// machine whose files are in root, and how many processes the kernel has killed at that limit. A scheduler
 // puts the job's limit on this process's control group or one of its ancestors. One that
 // enforces it by polling, with no such group, shows it as the limit on resident memory.
-func RAM(root fs.FS) (limit, free int64) {
+func RAM(root fs.FS) (limit, kills int64) {
 	read := func(name string) string {
 		text, _ := fs.ReadFile(root, name) // a group may have no such file
 		return string(text)
 	}
-	machine := read("proc/meminfo")
-	limit, free = numberAfter(machine, "MemTotal:")<<10, numberAfter(machine, "MemAvailable:")<<10
+	limit = numberAfter(read("proc/meminfo"), "MemTotal:") << 10
 	if _, row, ok := strings.Cut(read("proc/self/limits"), "Max resident set"); ok {
 		if most := numberAfter(strings.Fields(row)[0], ""); most > 0 { // or else it is "unlimited"
-			limit, free = min(limit, most), min(free, most)
+			limit = min(limit, most)
 		}
 	}
 	for line := range strings.Lines(read("proc/self/cgroup")) {
 		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
 		controllers, group, _ := strings.Cut(line, ":")
-		top, limitFile, usageFile, all := "sys/fs/cgroup", "/memory.max", "/memory.current", "\n"
+		top, limitFile, eventsFile := "sys/fs/cgroup", "/memory.max", "/memory.events"
 		if strings.Contains(controllers, "memory") {
-			top, limitFile, usageFile, all = "sys/fs/cgroup/memory", "/memory.limit_in_bytes", "/memory.usage_in_bytes", "\ntotal_"
+			top, limitFile, eventsFile = "sys/fs/cgroup/memory", "/memory.limit_in_bytes", "/memory.oom_control"
 		} else if controllers != "" {
 			continue
 		}
 		for dir := path.Join(top, group); strings.HasPrefix(dir, top); dir = path.Dir(dir) {
 			if most := numberAfter(read(dir+limitFile), ""); 0 < most && most <= limit {
-				stat := read(dir + "/memory.stat")
-				cached := numberAfter(stat, all+"active_file") + numberAfter(stat, all+"inactive_file")
-				limit, free = most, min(free, most-numberAfter(read(dir+usageFile), "")+cached)
+				limit, kills = most, numberAfter(read(dir+eventsFile), "oom_kill ")
 			}
 		}
 	}
-	return limit, free
+	return limit, kills
+}
+
+// OwnRAM returns how many bytes of memory this process has that no file backs.
+func OwnRAM() int64 {
+	text, _ := os.ReadFile("/proc/self/status") // it is only for the report
+	return numberAfter(string(text), "RssAnon:") << 10
 }
 
 // numberAfter returns the number that follows label in text, or 0.

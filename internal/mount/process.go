@@ -35,11 +35,12 @@ import (
 // start, and serves them for as long as the mount lasts. It never unmounts: when
 // the process ends, ranks must get errors and not an empty directory.
 func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.Supervision, ready func()) error {
-	// The heap is mostly inodes, which stay, so room for as much garbage would be wasted.
-	debug.SetGCPercent(50)
+	// The heap is mostly inodes, which stay, so room for as much garbage would be wasted. A job of under 5 GiB can spare less still.
+	memoryLimit, killedBefore := job.RAM(os.DirFS("/"))
+	debug.SetGCPercent(10 * int(min(max(memoryLimit>>30, 1), 5)))
 	// But a small heap would be collected all the time. This counts, and is never touched.
 	defer runtime.KeepAlive(make([]byte, 32<<20))
-	report := inheritReport(local)
+	report := inheritReport(local, killedBefore)
 	traces := newTraces(local, supervision.Inherited)
 	items, err := client.New(local, cache, func(s *status.Mount) {
 		report.bequeath()
@@ -83,7 +84,6 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	}
 	warnOfSize(local, snapshots, room)
 	savedBytes := sizeOfSoftware(local.Spec, snapshots)
-	memoryLimit, _ := job.RAM(os.DirFS("/"))
 	runtime.GOMAXPROCS(2*(ownCores-len(lookers)) + len(lookers)) // a reader must not wait for the runtime to take a processor from a filler
 	planning := plan.Config{
 		Spec: local.Spec, Recorder: traces.recorder, Budget: room.Ahead, Memory: memoryLimit, Keepable: room.Job,

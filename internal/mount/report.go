@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"sync/atomic"
 
 	"kestrel.example/treecache/internal/job"
@@ -20,10 +21,12 @@ type report struct {
 
 	note    restart.Note[status.Mount]
 	earlier status.Mount
+	// killedBefore is job.RAM's count as this process started.
+	killedBefore int64
 }
 
-func inheritReport(local job.Local) *report {
-	r := &report{note: restart.Note[status.Mount]{File: local.RestartState, Slot: restart.MountReport}}
+func inheritReport(local job.Local, killedBefore int64) *report {
+	r := &report{note: restart.Note[status.Mount]{File: local.RestartState, Slot: restart.MountReport}, killedBefore: killedBefore}
 	if earlier, saved := r.note.Load(); saved {
 		r.earlier = earlier
 		r.earlier.Takeovers++
@@ -41,6 +44,9 @@ func (r *report) status() status.Mount {
 	}
 	r.counters.Report(&s)
 	s.Bypassed = r.around.Trees()
+	_, killed := job.RAM(os.DirFS("/"))
+	s.Killed += max(killed-r.killedBefore, 0)
+	s.Memory = job.OwnRAM()
 	return s
 }
 

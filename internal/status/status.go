@@ -64,6 +64,9 @@ type Mount struct {
 	// Takeovers counts the times that the mount process was replaced.
 	Takeovers int64 `json:"mount_restarts"`
 	Errors    int64 `json:"errors"`
+	// Killed counts the processes that the kernel has killed at the job's limit on RAM. Memory is what the mount process has of that, beside the cache.
+	Killed int64 `json:"killed_for_memory" sum:"highest"`
+	Memory int64 `json:"memory_bytes" sum:"highest"`
 	// Failures holds the first few errors.
 	Failures []Failure `json:"failures,omitempty"`
 	// RefusedWrites counts the new files and directories that ranks were seen to try, and

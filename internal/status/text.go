@@ -88,6 +88,8 @@ func (s Summary) faultRows(out *table) {
 		unlessZero(s.Ranks.Takeovers, count(s.Ranks.Takeovers, "mount restart")),
 		unlessZero(s.Caches.Suspicions, count(s.Caches.Suspicions, "peer")+" given up on"),
 		unlessZero(s.Elections(), count(s.Elections(), "election")+" of a new root node"))
+	out.row("RAM", unlessZero(s.Ranks.Killed, "the kernel killed a process at the job's limit. The cache held up to "+
+		size(s.Caches.PeakMemory+s.Ranks.Memory)+" on a node; give the job more, or lower --cache-memory"))
 	out.row("space", s.Overflow())
 	out.row("errors", unlessZero(s.Ranks.Errors, humanize.Comma(s.Ranks.Errors)+" given to ranks"))
 	for _, p := range first(s.Problems, shownProblems) {

@@ -82,6 +82,7 @@ func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {
 		{Room{Disk: 80 * GiB, Memory: 80 * GiB}, 40, GiB, GiB / 16},
 		{Room{Memory: 32 * GiB}, 1, 4 * GiB, 4 * GiB},
 		{Room{Disk: GiB, Memory: 256 * GiB}, 1, 16 * GiB, 16 * GiB},
+		{Room{Disk: 8 * GiB, Memory: GiB}, 1, 4 * GiB, GiB / 32},
 		{Room{}, 1, store.MinSize, store.MinSize},
 	} {
 		size, memory := c.room.CacheSize(c.nodes)

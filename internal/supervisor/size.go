@@ -59,7 +59,11 @@ func (r Room) CacheSize(nodes int) (size, memory int64) {
 	if r.Shared {
 		disk = min(disk, modest)
 	}
-	memory = min(max(share(r.Memory/32), 64<<20), max(1<<30, disk/store.MostPerMemory), disk)
+	least := int64(64 << 20)
+	if r.Memory < 2<<30 {
+		least /= 2
+	}
+	memory = min(max(share(r.Memory/32), least), max(1<<30, disk/store.MostPerMemory), disk)
 	return min(disk, memory*store.MostPerMemory), memory
 }
 
