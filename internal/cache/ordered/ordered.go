@@ -70,6 +70,15 @@ func (m *Map[K, V]) Oldest() (value V) {
 	return value
 }
 
+// Values returns the values, oldest first.
+func (m *Map[K, V]) Values() []V {
+	values := make([]V, 0, len(m.index))
+	for e := m.first; e != nil; e = e.next {
+		values = append(values, e.value)
+	}
+	return values
+}
+
 // All yields the entries, oldest first. The loop may change the map: it skips what
 // is deleted or pushed meanwhile.
 func (m *Map[K, V]) All() iter.Seq2[K, V] {

@@ -18,9 +18,19 @@ const (
 	mendAtOnce = 16
 	// retryPatrols is for how many patrols short items are tried again, while none finds room.
 	retryPatrols = 3
+	// sweptPerBeat bounds a node's pause. A terabyte of copies would take two seconds, and its peers would give it up.
+	sweptPerBeat = 1 << 15
 )
 
+type sweep struct {
+	left  []*kept
+	visit func(*kept)
+}
+
 type mending struct {
+	// sweeps are under way, and swept counts the copies that they have visited in this beat.
+	sweeps []sweep
+	swept  int
 	// partners are the nodes that have or should have copies of the same items, each with
 	// its count of health.Monitor.Changes. Due says that one has changed since.
 	partners ordered.Map[topology.Node, *int]
@@ -51,7 +61,9 @@ func (k *Replica) Judged(node topology.Node, lost bool) {
 	if changes := k.mending.partners.Get(node); changes != nil {
 		if now := k.Health.Changes(node); *changes != now {
 			*changes, k.mending.due = now, true
-			k.room.promote(node)
+			for _, rank := range seconds {
+				k.sweep(rank, func(c *kept) { k.room.promote(c, node) })
+			}
 		}
 		if lost {
 			k.Health.Expect(node)
@@ -124,16 +136,36 @@ func (k *Replica) retry(stake protocol.Stake) {
 // mend has an item placed again, from the next tick on.
 func (k *Replica) mend(c *kept) { k.mending.todo.Push(c.id, c) }
 
+// sweep visits the copies of a rank. Those beyond this beat's share wait for later ones.
+func (k *Replica) sweep(rank rank, visit func(*kept)) {
+	k.mending.sweeps = append(k.mending.sweeps, sweep{k.room.queues[rank].Values(), visit})
+	k.sweepMore()
+}
+
+func (k *Replica) sweepMore() {
+	for m := &k.mending; len(m.sweeps) > 0; m.sweeps = m.sweeps[1:] {
+		for s := &m.sweeps[0]; len(s.left) > 0; s.left = s.left[1:] {
+			if m.swept == sweptPerBeat {
+				return
+			}
+			m.swept++
+			if c := s.left[0]; k.room.copies[c.id] == c {
+				s.visit(c)
+			}
+		}
+	}
+}
+
 func (k *Replica) tickMending() {
+	k.mending.swept = 0
+	k.sweepMore()
 	if m, now := &k.mending, k.Health.Now(); m.due || now == m.againAt {
 		if m.againAt = 0; m.due {
 			m.againAt = now + health.Doubt
 		}
 		m.due, m.partners = false, ordered.Map[topology.Node, *int]{}
-		for rank := range slices.Backward(k.room.queues[:]) {
-			for _, c := range k.room.queues[rank].All() {
-				k.mend(c)
-			}
+		for i := range slices.Backward(k.room.queues[:]) {
+			k.sweep(rank(i), k.mend)
 		}
 	}
 	if m := &k.mending; k.Health.Now() >= m.declinedUntil {

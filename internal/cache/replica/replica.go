@@ -167,5 +167,5 @@ func (k *Replica) Tick() {
 // Busy reports whether the Replica needs ticks.
 func (k *Replica) Busy() bool {
 	m := &k.mending
-	return k.entrusted.Len() > 0 || m.due || m.todo.Len() > 0 || m.declined.Len() > 0 || k.Health.Now() < max(m.againAt, k.declineUntil)
+	return k.entrusted.Len() > 0 || m.due || len(m.sweeps) > 0 || m.todo.Len() > 0 || m.declined.Len() > 0 || k.Health.Now() < max(m.againAt, k.declineUntil)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"os"
+	"slices"
 
 	"kestrel.example/treecache/internal/cache/ordered"
 	"kestrel.example/treecache/internal/cache/protocol"
@@ -33,6 +34,9 @@ var ranks = [protocol.Stakes][]rank{
 	protocol.Scarce:        {sole, spareScarce, spareScarce, spareScarce},
 	protocol.Irreplaceable: {soleVital, spareVital, extraVital, extraVital},
 }
+
+// seconds are the ranks of second copies.
+var seconds = []rank{spare, spareScarce, spareVital}
 
 // stakeMarks keep an item's stake for the next process.
 var stakeMarks = [protocol.Stakes]store.Marks{protocol.Irreplaceable: store.Irreplaceable, protocol.Scarce: store.Scarce}
@@ -198,14 +202,10 @@ func (r *room) reuse(c *kept) {
 	}
 }
 
-// promote has the copies that followed a node's count as sole ones, until they have been placed again.
-func (r *room) promote(after topology.Node) {
-	for _, rank := range []rank{spare, spareScarce, spareVital} {
-		for _, c := range r.queues[rank].All() {
-			if c.after == after || c.after == topology.None {
-				r.put(c, ranks[c.stake][0])
-			}
-		}
+// promote has a copy that followed a node's count as a sole one, until it has been placed again.
+func (r *room) promote(c *kept, after topology.Node) {
+	if slices.Contains(seconds, c.rank) && (c.after == after || c.after == topology.None) {
+		r.put(c, ranks[c.stake][0])
 	}
 }
 

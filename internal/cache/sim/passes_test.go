@@ -85,7 +85,7 @@ func TestTheMatrixOfPasses(t *testing.T) {
 
 func TestInputOfTwiceTheCachesPassesThreeTimesThoughTheKernelReadsAhead(t *testing.T) {
 	t.Parallel()
-	for _, c := range []cell{{"shuffled", 5_000_000, "read", 200, ""}, {"shards", 128 << 10, "read", 200, ""}} {
+	for _, c := range []cell{{"shuffled", 5_000_000, "read", 200, ""}, {"shuffled", 1_500_000, "read", 200, ""}, {"shards", 128 << 10, "read", 200, ""}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			_, failure := c.run(t, 32*MiB)

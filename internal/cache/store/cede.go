@@ -15,7 +15,8 @@ func (s *Store) LeaveFree(file *os.File, reserve int64) (lacking int64) {
 	if err != nil || unix.Fstatfs(int(file.Fd()), &fs) != nil {
 		return 0
 	}
-	lacking = reserve - int64(fs.Bavail)*fs.Bsize
+	const mostAtOnce = 16 << 30 // or the node would pause for long
+	lacking = min(reserve-int64(fs.Bavail)*fs.Bsize, mostAtOnce)
 	if lacking < -reserve/8 { // with room to grow, and not just for a moment
 		s.takeBack()
 	}
