@@ -126,10 +126,12 @@ func (r *Root) admit(f *fetch) error {
 	kept, budget := r.sent(read.size), r.budget(f.key)
 	defer kept()
 	f.turn.leave()
-	if r.within(r.ctx, r.Spec.Patience()/3, func() error {
-		_, err := r.Peers.AskReader(read.reader, wire.Writer(nil).Bytes(read.name).Bool(true).Int(int64(budget.Left)).Bool(budget.Early).Bool(budget.Walked))
+	request := wire.Writer(nil).Bytes(read.name).Bool(true).Int(int64(budget.Left)).Bool(budget.Early).Bool(budget.Walked).Int(budget.JobFetched)
+	err := r.within(r.ctx, r.Spec.Patience()/3, func() error {
+		_, err := r.Peers.AskReader(read.reader, request)
 		return err
-	}) != nil {
+	})
+	if err != nil {
 		return ledger.ErrConflict
 	}
 	return ErrElsewhere
@@ -141,7 +143,8 @@ func (r *Root) ServeDelegated(body []byte) (reply []byte, _ error) {
 	name, admits := request.Text(), request.Bool()
 	key := item.ReadKey(wire.NewReader([]byte(name)))
 	if admits {
-		return nil, r.cacheAdmitted(name, key, Budget{Spent: 1, Left: int(request.Int()), Early: request.Bool(), Walked: request.Bool(), Delegated: true})
+		budget := Budget{Spent: 1, Left: int(request.Int()), Early: request.Bool(), Walked: request.Bool(), JobFetched: request.Int(), Delegated: true}
+		return nil, r.cacheAdmitted(name, key, budget)
 	}
 	file, err := item.Answer{Meta: request.Bytes()}.Entry()
 	if err != nil {

@@ -49,7 +49,7 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 		// It came without asking, so it holds only attributes, as a large file's entry does.
 	case refused != nil:
 		return item.Answer{}, refused
-	case errors.Is(err, storage.ErrNothingRead) && !errors.Is(err, storage.ErrUnanswered):
+	case storage.ServedNothing(err):
 		r.Ledger.Refund(r.id(f.key))
 	case f.key.Kind == item.KindStat && err == nil && answer.Errno == 0: // it was none
 		r.Ledger.Refund(r.id(f.key))
@@ -241,5 +241,9 @@ func (r *Root) budget(key item.Key) Budget {
 		return Budget{Left: r.Spec.MaxFetches}
 	}
 	input := r.input.Load()
-	return Budget{Spent: spent, Left: r.left(key), Early: input.isHeadStart(key), Walked: input.fetches(key) || r.loading.Load().fetches(key)}
+	b := Budget{Spent: spent, Left: r.left(key), Early: input.isHeadStart(key), Walked: input.fetches(key) || r.loading.Load().fetches(key)}
+	if r.Spec.Readers > 1 {
+		b.JobFetched = r.fetchedBytes.Load()
+	}
+	return b
 }

@@ -94,6 +94,8 @@ type Budget struct {
 	Walked bool
 	// Delegated says that this node has read it for the root.
 	Delegated bool
+	// JobFetched is how many bytes all readers have fetched. It is 0 where the root alone reads.
+	JobFetched int64
 }
 
 // Ledger is the job's replicated log, as package ledger describes it.

@@ -14,7 +14,7 @@ import (
 
 // TermsOf returns how an item with such a budget is to be kept.
 func TermsOf(b root.Budget) replica.Terms {
-	terms := replica.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked}
+	terms := replica.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked, JobFetched: b.JobFetched}
 	switch { // a replica must not wait for its own request to the root, which waits for the replica
 	case b.Delegated && b.Walked:
 		terms.Bypass = protocol.Keeping

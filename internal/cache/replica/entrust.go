@@ -18,6 +18,8 @@ type Terms struct {
 	protocol.Worth
 	// Direct says that no node will ask for the item soon, so that it need not follow its tree.
 	Direct bool
+	// JobFetched is how many bytes the job has fetched, if other nodes entrust some of them.
+	JobFetched int64
 	// These are as in protocol.Offer.
 	Readers []topology.Node
 	Bypass  protocol.Need
@@ -45,7 +47,7 @@ func (k *Replica) Entrust(key item.Key, size int, terms Terms, done func()) {
 	if terms.Direct || terms.Bypass != 0 {
 		t.offer.Holder = k.Self
 	}
-	k.fetched += int64(size)
+	k.fetched = max(k.fetched+int64(size), terms.JobFetched)
 	t.offer.Fits = k.fetched < int64(k.Topology.Nodes())*k.Cache.Keepable()/6*5
 	k.entrusted.Push(t, t)
 	k.entrust(t, 0)
