@@ -71,7 +71,8 @@ func (f *fetch) isListedDir() bool { return f.row != nil && f.row.Type == syscal
 
 // isGuessedDir reports whether f is for a directory that no rank has named, in this launch or an earlier one.
 func (r *Root) isGuessedDir(f *fetch) bool {
-	return f.isListedDir() && f.urgency != item.Demand && r.questionOf(f.key) == nil
+	p := r.validator.Load()
+	return f.isListedDir() && f.urgency != item.Demand && (p == nil || !p.dirs[f.key.Path])
 }
 
 // Fetch brings an item into the cache. If ctx ends while it waits its turn it

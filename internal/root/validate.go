@@ -2,6 +2,7 @@ package root
 
 import (
 	"context"
+	"path"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ type validator struct {
 	// runs is by number, and checks by key. A run that needs no validation is nil.
 	runs   []*run
 	checks map[item.Key]*check
+	// dirs has the directories above their names.
+	dirs map[string]bool
 
 	mu sync.Mutex // guards the fields below, and what changes in a run or a check
 	// due has the checks that are to begin with each urgency, and underWay counts those that have.
@@ -68,7 +71,7 @@ func (c *check) joined(call *queue.Call, now time.Time) {
 
 // newValidator must be called once the memory is open.
 func (r *Root) newValidator() *validator {
-	p := &validator{checks: map[item.Key]*check{}}
+	p := &validator{checks: map[item.Key]*check{}, dirs: map[string]bool{}}
 	runs := r.Memory.Runs(r.publishedOrder)
 	p.runs = make([]*run, runs.Len())
 	for number := range p.runs {
@@ -81,6 +84,9 @@ func (r *Root) newValidator() *validator {
 			next.checks[i] = check{run: next, index: i}
 			p.checks[key] = &next.checks[i]
 			p.due[item.Ahead] = append(p.due[item.Ahead], &next.checks[i])
+			for dir := path.Dir(key.Path); !p.dirs[dir]; dir = path.Dir(dir) {
+				p.dirs[dir] = true
+			}
 		}
 	}
 	return p
@@ -188,15 +194,7 @@ func (r *Root) hurry(p *validator, run *run) {
 
 // checkOf returns the check that stands for a stat, or nil.
 func (r *Root) checkOf(key item.Key) *check {
-	if key.Kind == item.KindStat {
-		return r.questionOf(key)
-	}
-	return nil
-}
-
-// questionOf returns the check that asks for key, or nil.
-func (r *Root) questionOf(key item.Key) *check {
-	if p := r.validator.Load(); p != nil {
+	if p := r.validator.Load(); p != nil && key.Kind == item.KindStat {
 		return p.checks[key]
 	}
 	return nil
