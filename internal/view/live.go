@@ -22,7 +22,7 @@ func Live(ctx context.Context, items Items) (Node, error) {
 // LiveAhead is Live for ranks. It tells ahead of their reads of large files.
 func LiveAhead(ctx context.Context, items Items, room Room, ahead ReadAhead) (Node, error) {
 	t := &liveTree{items: items, ahead: ahead}
-	t.unread.limit = min(room.Node, room.Job) / 4
+	t.unread.limit = min(room.Node/4, room.Job/4, mostUnread)
 	return t.open(ctx)
 }
 

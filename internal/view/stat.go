@@ -14,6 +14,9 @@ import (
 // look up. But du and ls -l read nothing. In a large tree they would fill the caches,
 // and spend the fetches of files that a rank may need.
 
+// mostUnread bounds what such a scan takes of storage, however large the caches are.
+const mostUnread = 16 << 20
+
 // unreadContent is how many bytes ranks have been given with entries and have not read.
 type unreadContent struct {
 	bytes atomic.Int64
