@@ -170,11 +170,10 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if err != nil {
 		return err
 	}
-	var buf []byte // none for an entry that waits, since storage then makes one of the content's size
+	var buf []byte // none for an answer that waits, since storage then makes one of the content's size
 	if r.joinsRounds(f) {
-		f.checker = func(way storage.Way, bytes int) error { return r.awaitRound(ctx, f, way, max(bytes, len(buf))) }
-	}
-	if f.checker == nil || isRange(f.key) {
+		f.checker = func(way storage.Way, bytes int) error { return r.awaitRound(ctx, f, way, bytes) }
+	} else {
 		pooled := buffer.Get()
 		defer pooled.Release()
 		buf = pooled[:]

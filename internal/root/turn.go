@@ -143,14 +143,7 @@ func (t *turn) leave() {
 // joinsRounds reports whether f's answer may wait for a round. It would be lost with the root meanwhile, so it must have a fetch to spare.
 // A call about the memory's own files may outlive its fetch.
 func (r *Root) joinsRounds(f *fetch) bool {
-	switch {
-	case !r.Storage.ChecksWays(f.key.Path), r.Spec.Memory.Holds(f.key.Path):
-		return false
-	case isRange(f.key): // a stream must not wait, and the chunks of a long file share their looks anyway
-		return f.key.Kind == item.KindChunk && f.urgency == item.Idle && r.hasSpareFetch(f) && !f.delegable &&
-			f.base.Chunks() <= storage.BusyGroup && r.Spec.Memory.Keeps(f.key.Path)
-	}
-	return f.isStat() || r.hasSpareFetch(f)
+	return !isRange(f.key) && r.Storage.ChecksWays(f.key.Path) && (f.isStat() || r.hasSpareFetch(f)) && !r.Spec.Memory.Holds(f.key.Path)
 }
 
 // awaitRound is f's storage.Checker.
@@ -163,7 +156,7 @@ func (r *Root) awaitRound(ctx context.Context, f *fetch, way storage.Way, bytes 
 	verdict := t.seeThrough(ctx, &t.checked)
 	t.leave()
 	if verdict != nil && !item.IsRefusal(verdict) { // f has more to ask of storage
-		t.started, t.PerRequest = event{}, 0 // its bytes are not to be read again
+		t.started = event{}
 		r.changeQueue(func(now time.Time) { r.queue.Add(&t.Call, now) })
 		_ = t.seeThrough(ctx, &t.started) // fails only as the process ends
 	}

@@ -50,9 +50,6 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 		}
 		return c.chunk(key.Path, file, got, size)
 	})
-	if errors.Is(err, ErrUnvalidated) {
-		r.forgetFile(key.Path)
-	}
 	return answer(item.Answer{Body: buf[:got.n], Hole: got.hole}, err)
 }
 
@@ -88,14 +85,8 @@ func (c *call) readRange(part *Part, h *handle, file item.Entry, got *extent, si
 }
 
 // validated calls read, and fails unless h has been the snapshot's file, and in its place, since the read began.
-// A call that has a Checker leaves its place to that.
 func (c *call) validated(h *handle, file item.Entry, began time.Time, read func()) error {
-	group, look := &h.validation, c.forAll().settledInPlace
-	if CheckerOf(c.ctx) != nil {
-		group, look = &h.statOnly, c.forAll().settled
-		c.way, c.began = c.wayToContent(h.mount, h.path), h.openedBy(began)
-	}
-	st, err := group.validate(turnOf(c.ctx), read, func() (stat, error) { return look(h) })
+	st, err := h.validation.validate(turnOf(c.ctx), read, func() (stat, error) { return c.forAll().settledInPlace(h) })
 	switch {
 	case err != nil:
 		return err

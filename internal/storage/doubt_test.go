@@ -150,36 +150,3 @@ func TestAListingEmitsNoRunAfterADirectoryAboveItMayHaveMoved(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnvalidated)
 	assert.Equal(t, 1, runs)
 }
-
-func TestAChunkThatLeavesItsWayToARoundIsVoidIfItsFileWasOpenedDuringASwap(t *testing.T) {
-	t.Parallel()
-	q := &quirks{}
-	s := onQuirks(t, q)
-	s.write("data/tables/a", large, "new/tables/b", "")
-	require.NoError(t, os.Link(s.at("data/tables/a"), s.at("new/tables/a"))) // so that its stamps show nothing
-	j := s.start("data")
-	file := j.stat("data/tables/a")
-	j.changeRoot()
-	s.write("data/log", "")
-	j.awaitLaterStamps(q)
-	read := func(index uint32, check Checker) error {
-		_, err := j.Chunk(WithChecker(t.Context(), check), j.abs("data/tables/a"), file, index, NewBuffer())
-		return err
-	}
-	rounds := 0
-	round := func(way Way, _ int) error {
-		rounds++
-		return j.Check(t.Context(), Round{Ways: []Way{way}, AtOnce: 8, Patience: time.Hour})(way)
-	}
-
-	s.swapAtNextOpen(q)
-	require.ErrorIs(t, read(0, func(way Way, _ int) error {
-		j.awaitLaterStamps(q)
-		assert.ErrorIs(t, read(1, round), ErrUnvalidated, "it began after the swap, but its file was open by then")
-		return round(way, 0)
-	}), ErrUnvalidated)
-	q.aroundNextOpen.Store(new(func(open func()) { open() }))
-	require.NoError(t, read(0, round))
-	assert.Nil(t, q.aroundNextOpen.Load(), "the server has had another open")
-	assert.Equal(t, 3, rounds)
-}

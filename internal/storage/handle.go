@@ -30,10 +30,9 @@ type handle struct {
 	// guessing is held for reading during the lookups of guessed subdirectories. A forced one would wait for them, and all others for it.
 	guessing sync.RWMutex
 	// forcers counts the lookups in a directory that would rather be forced.
-	forcers atomic.Int32
-	// validation shares stats, which for a file include the check of its way. Reads that leave that to a round share statOnly.
-	validation, statOnly groupStat
-	witness              atomic.Pointer[witness] // of a directory; see leadsElsewhere
+	forcers    atomic.Int32
+	validation groupStat
+	witness    atomic.Pointer[witness] // of a directory; see leadsElsewhere
 	// matches says that storage has shown it to be the snapshot's version. See matchOnce.
 	matches atomic.Bool
 	// stretch is the hole or the data that a read of a sparse file has met last.

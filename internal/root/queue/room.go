@@ -56,8 +56,6 @@ func (q *Queue) hasRoom(c *Call, now time.Time) bool {
 	switch {
 	case c.Urgency == Filler && now.Sub(m.chained) < chainGap && !m.spare.HasRoom(false, now):
 		return false
-	case c.kind == read && c.Urgency >= item.Idle && q.unchecked > q.MaxUnkept/4: // it could not wait for the next round
-		return false
 	case c.kind == read && !m.fits(m.reads, c, now):
 		return false
 	case c.kind == check:

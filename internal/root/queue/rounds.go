@@ -94,9 +94,6 @@ func (q *Queue) gatherTime(m *mount, urgency item.Urgency) time.Duration {
 		queued += m.waiting[u][lookup].Len() + m.waiting[u][check].Len()
 		out += m.outOf[u][lookup] + m.outOf[u][check]
 	}
-	if urgency >= item.Idle { // only such chunks join rounds
-		out += int(m.reads.Used())
-	}
 	switch {
 	case queued+out == 0, answers >= fullRound, weight >= q.MaxUnkept/4:
 		return 0
