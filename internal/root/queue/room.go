@@ -27,17 +27,21 @@ func (q *Queue) firstThatFits(m *mount, l *calls, now time.Time, ready *Ready) *
 	if l.first() == nil {
 		return nil
 	}
+	var barred *Call
 	for place := l.Front(); place != nil; place = place.Next() {
 		c := place.Value.(*Call)
-		switch merged := c.Joined.Add(mergeWait); {
-		case now.Before(merged) && c.expectsFellows():
-			ready.wakeBy(merged)
+		switch {
+		case barred != nil && c.Exclusive && c.dir == barred.dir: // a directory's names come in long rows
+			continue
+		case now.Sub(c.Joined) < mergeWait && c.expectsFellows():
+			ready.wakeBy(c.Joined.Add(mergeWait))
 			return nil
 		case !q.hasRoom(c, now): // nor is there for any later one
 			return nil
 		case !m.bars(c):
 			return c
 		}
+		barred = c
 	}
 	return nil
 }
