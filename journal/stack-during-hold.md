@@ -56,3 +56,25 @@ makes the hold 2 to 3 s longer. And ranks' own system calls, and with no trace t
 
 `TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow` fell from 108% of its limit to 94.7% when one more small item was published, so its measure swings with when keepers confirm.
 Its job has no software, and such a job is not opened early.
+
+## A first launch's live software
+
+With no trace, a node loaded only the script's imports. [On 499 machines](where-the-time-goes.md) the software then took 102 s after a hold in which storage was 29% busy.
+Each node now walks the job's live software during the hold, level by level, 1,024 names at a time. It stops at an eighth of the input's bytes, and at one name for 4 MiB of input, so a wholly wrong guess at most doubles the hold's operations.
+
+The root serves those files below the input. That alone starves them, since the input always fills the way to the replicas. So they may also use the room that is kept there for waiting ranks, of which a hold has none.
+
+Three runs each in turn, on a quiet machine. The job is the main one at a twentieth of its size:
+
+    tcbench netns --machines 4 --link 2Gbit --ranks 4 --compute --workload launch-parts --files 2000 --bytes 300MB --input-bytes 10GB --storage-ops 400 --method live --plan-flag=--ranks=2000
+
+| seconds | e0d9240a | 5326a1e2 |
+|---|---|---|
+| the hold | 35.5 to 37.0 | 48.4 to 51.3 |
+| the last rank has its stack | 61.2 to 63.4 | 53.5 to 57.1 |
+| **the slowest rank is done** | 73.2, 73.7, 75.0 | **64.1, 64.9, 68.4** |
+| storage's operations | 21,600 to 22,200 | 19,200 |
+
+I expected the hold to grow by 2 s, and it grew by 13. Here all the operations together take storage 48 s, and the input's priority does not keep guesses from slowing it. I did not trace why.
+**That is the price of a wrong guess:** a program that uses little of its environment would lose about that much, once. Its later launches have a trace, but also remember the guessed files, and check them in idle time. That case was not run.
+The two parts were not timed apart. Ranks are released by the same rule as before.

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/queue"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -177,4 +179,17 @@ func TestRanksAreFewOnlyIfTheRootsOwnLinkCouldServeThem(t *testing.T) {
 		_, few := readers{count: 8000, patience: 15 * time.Second, links: links}.judge(p, 0, r)
 		require.Equal(t, want, few)
 	}
+}
+
+func TestGuessedSoftwareComesAfterHeldInputAtStorageButNotOnTheLink(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.perOp, f.perChunk = time.Millisecond/2, 100*time.Millisecond
+		f.root.Spec.Ranks, f.root.Spec.Paths = 480, []string{large.Path}
+		go func() { _ = f.demand(item.Start) }()
+		time.Sleep(10 * time.Second)
+		require.Equal(f, queue.Filler, f.root.priority(&fetch{key: small, urgency: item.Idle}))
+		require.Equal(f, item.Idle, f.root.priority(&fetch{key: chunk, urgency: item.Idle}))
+		require.NoError(f, f.Await(f.Context(), item.ChunkOf("/d/sub/large", 0), item.Idle))
+		assert.False(f, f.root.started(), "it has waited for the end of the hold")
+	})
 }
