@@ -327,6 +327,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [start-at-scale](start-at-scale.md) | What does a start cost at 9,600 nodes? | the broadcast of the description |
 | [own-cache](own-cache.md) | How does a job get exactly one cache, with no command and no step? | a connection to each host; turns to ask |
 | [site-prefixes](site-prefixes.md) | Where is the prefix of a launch that cannot have `/treecache`? | a prolog that cleared away only other users' directories |
+| [long-jobs](long-jobs.md) | How does a long job survive its user's day? | |
 | [centre-runs](centre-runs.md) | How does a `run` take a centre's prefix, and give it back? | having no shim at all; each host's own timer |
 | [giving-back](giving-back.md) | How do all hosts give a centre's prefix back together? | |
 | [holder](holder.md) | How does root's part keep its rule when something dies? | counting every request as the job's |

@@ -8,7 +8,7 @@ Case: `review-launch-changes-directory`. Section: 9. Status: open.
 
 **Cause.** Storage's clock can be read only by having it stamp something, and that changes a directory.
 
-**Fix.** None. Doing without the probe where treecache has no directory of its own would turn this loud error into new bytes with no error, on any server whose clock
+**In part.** The probe is now made [in treecache's own directory](../long-jobs.md#the-clock), where the same storage has one. Elsewhere there is no fix. Doing without the probe where treecache has no directory of its own would turn this loud error into new bytes with no error, on any server whose clock
 lags. NFS has no `O_TMPFILE`, and a lasting directory for probes would be left in users' data.
 
 `snapshot diff` no longer probes in its tree, and a launch's probe no longer passes for an install.

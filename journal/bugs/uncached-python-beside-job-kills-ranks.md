@@ -8,6 +8,6 @@ Case: `uncached-python-beside-job-kills-ranks`. Section: 12. Status: open.
 
 **Cause.** A directory that changes before its first listing cannot show what it held at the instant.
 
-**Fix.** None beyond listing uncompiled packages early, which the root does. To assume that only `__pycache__` came would miss a module that was removed at the same time, and run another in silence.
+**In part.** The root lists uncompiled packages early, and a long job [lists all of its environment](../long-jobs.md). To assume that only `__pycache__` came would miss a module that was removed at the same time, and run another in silence.
 
 That was checked. A package that had gained `__pycache__`, and one that had lost a module too, showed the same names, mode, links, size, blocks and times. So no proof can admit the first.
