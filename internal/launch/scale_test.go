@@ -31,6 +31,8 @@ const (
 	noHopsVariable = "TREECACHE_TEST_NO_HOPS"
 	// deadPrefix begins the names of hosts that never answer.
 	deadPrefix = "dead"
+	// silence outlasts a test, and ends such a mock if the test has crashed.
+	silence = 5 * time.Minute
 )
 
 func TestMain(m *testing.M) {
@@ -50,7 +52,7 @@ func (m *mockHosts) ssh(host string, argv []string) {
 	time.Sleep(m.login + m.lateness(host, argv))
 	switch {
 	case strings.HasPrefix(host, deadPrefix):
-		time.Sleep(time.Hour)
+		time.Sleep(silence)
 	case argv[len(argv)-1] != "true": // which is what Shell.Hops runs
 		m.run(context.Background(), host, argv, os.Stdin, os.Stdout, nil)
 	case os.Getenv(noHopsVariable) != "":
@@ -76,7 +78,7 @@ func (m *mockHosts) srun(argv []string) {
 		})
 	}
 	if tasks.Wait(); len(live) < len(names) {
-		time.Sleep(time.Hour)
+		time.Sleep(silence)
 	}
 	lines := bufio.NewReader(os.Stdin)
 	if _, err := lines.ReadString('\n'); err != nil {
