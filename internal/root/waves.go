@@ -60,12 +60,18 @@ func (r *Root) startWave(ctx context.Context, key item.Key) error {
 		if wanted := r.watchWave(files, all.patience); wanted > inStep {
 			size = (last.End - last.First) * files / wanted
 		}
-	} else if !all.few(guess, 0) && len(r.publishedOrder()) == 0 { // an earlier launch's files cost little
+	} else if !all.few(guess, 0) && !r.knowsFiles(ctx) {
 		size = nodes * files / all.count
 	}
 	end := min(first+max(size, 1), nodes)
 	slog.Info("a wave of nodes may start their ranks", "first", first, "end", end)
 	return r.publish(key, item.Answer{Meta: wire.Writer(nil).Int(first).Int(end)})
+}
+
+// knowsFiles reports whether a site's snapshot or an earlier launch has the software's files, each of which then costs only a stat.
+func (r *Root) knowsFiles(ctx context.Context) bool {
+	earlier, err := r.validate(ctx)
+	return len(r.Spec.Memory.Snapshots) > 0 || err == nil && len(earlier.runs) > 0
 }
 
 // watchWave returns the most items of software that ranks have waited for at once. While they still
