@@ -10,5 +10,6 @@ Case: `scale-cut-between-two-racks-fails-job`. Group: `at-scale`. Status: open.
 **Fix.** Any node that reaches neither a parent nor the root makes a detour. It tries the standbys, eight nodes spread over the job, and its children, for 2 s each.
 
 **Test.** `TestEveryNodeIsServedThoughTwoRacksOfThreeAreParted`, simulated with 36, 71 and 200 nodes. The slowest call took 5.2 s. The case was right in 4 runs, and a fifth did not run.
+With 35 or 36 nodes it is right too, but so is 3cbe8d6, so that confirms nothing.
 
 **Cost.** On slow storage a node that is on a detour can be sent an item several times.
