@@ -34,7 +34,7 @@ const (
 	// KindPiece is a part of a chunk, in Body. Scattered
 	// reads ask for pieces when whole chunks would not fit the job's caches.
 	KindPiece
-	// KindStat is a listed regular file's attributes, in Meta. It takes no fetch and little
+	// KindStat is a regular file's attributes, in Meta. Unless the name is missing, it takes no fetch and little
 	// room, so a node asks for it in place of the entry while its ranks only look at files.
 	KindStat
 	// KindUnchanged says, in Meta, which of a run of remembered names are unchanged. See package memory.
