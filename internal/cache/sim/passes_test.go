@@ -15,7 +15,7 @@ import (
 
 var matrix = flag.Int64("matrix", 0, "print the whole matrix of passes over input, for caches of so many MiB; see journal/unread-bytes.md")
 
-// A cell is a way to make three passes over input, on 4 nodes of 4 ranks.
+// A cell is a way to make passes over input, on 4 nodes of 4 ranks.
 type cell struct {
 	order  string
 	record int64
@@ -28,7 +28,7 @@ type cell struct {
 }
 
 // run returns storage's operations in each pass that has no error, and the first error.
-func (c cell) run(t *testing.T, cache int64) (operations []int, failure string) {
+func (c cell) run(t *testing.T, cache int64, passes int) (operations []int, failure string) {
 	const nodes, ranks, files = 4, 16, 8
 	w := start(t, setup{nodes: nodes, cache: cache, seed: uint64(c.record)})
 	all := w.records(nodes*cache*c.percent/100, c.record, max(nodes*cache*c.percent/100/files/c.record, 1))
@@ -37,7 +37,7 @@ func (c cell) run(t *testing.T, cache int64) (operations []int, failure string) 
 		kernels = append(kernels, n.newKernel())
 		kernels[n.self].hidesCalls = c.how == "hidden"
 	}
-	for pass := range maxFetches {
+	for pass := range passes {
 		before, records := w.operations, orders[c.order](w, slices.Clone(all))
 		for i := range ranks {
 			k := kernels[i%nodes]
@@ -77,7 +77,7 @@ func TestTheMatrixOfPasses(t *testing.T) {
 	for _, c := range cells {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			operations, failure := c.run(t, *matrix*item.ChunkSize)
+			operations, failure := c.run(t, *matrix*item.ChunkSize, maxFetches)
 			fmt.Printf("%v %v %.150s\n", c, operations, cmp.Or(failure, "ok"))
 		})
 	}
@@ -88,8 +88,14 @@ func TestInputOfTwiceTheCachesPassesThreeTimesThoughTheKernelReadsAhead(t *testi
 	for _, c := range []cell{{"shuffled", 5_000_000, "read", 200, ""}, {"shuffled", 1_500_000, "read", 200, ""}, {"shards", 128 << 10, "read", 200, ""}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			_, failure := c.run(t, 32*MiB)
+			_, failure := c.run(t, 32*MiB, maxFetches)
 			require.Empty(t, failure)
 		})
 	}
+}
+
+func TestOneShuffledPassByPageFaultsGivesNoError(t *testing.T) {
+	t.Parallel()
+	_, failure := cell{"shuffled", 64 << 10, "mmap", 200, ""}.run(t, 16*MiB, 1)
+	require.Empty(t, failure)
 }

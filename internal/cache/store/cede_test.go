@@ -30,6 +30,7 @@ func TestADiskThatRunsShortGetsBackAllButLastCopies(t *testing.T) {
 		for n := kept; n < all; n++ {
 			f.SetClass(idOf(n), Transit)
 		}
+		synctest.Wait() // a block that is being written is freed only by the next call
 
 		require.Positive(t, f.LeaveFree(file, moreThanAnyDisk))
 		after := taken(t, file)
@@ -37,6 +38,7 @@ func TestADiskThatRunsShortGetsBackAllButLastCopies(t *testing.T) {
 		require.LessOrEqual(t, after, int64(kept+1)*segmentSize)
 		require.Less(t, f.Room(), full)
 		require.Equal(t, kept, f.load(0, kept))
+		synctest.Wait()
 		more := f.keep(1000, 1000+all)
 		require.Equal(t, after, taken(t, file), "the file has grown")
 
