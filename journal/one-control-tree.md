@@ -29,7 +29,10 @@ On a simulated clock, with the real launcher's side and trees, and a dial that t
 | 9,600 | 257 | 5.0 s | 0 | 22 s, and 256 at a time |
 | 20,000 | 2,000 | 5.0 s | 0 | 82 s |
 
-In a question to 20,000 hosts the launcher makes 16 calls, and no host makes 500, also with a rack down or 3% faulty. None of this has run on more than a few real hosts.
+In a question to 20,000 hosts the launcher makes 16 calls, and no host makes 500, also with a rack down or 3% faulty.
+
+On four real hosts in network namespaces, with an idle one cut off just before the command ended, the end took 6.8 s under Slurm and 4.8 s under ssh. At d0525c56 it took 25.2 and 22.1 s. Each is one run on a busy machine.
+The tree has not run on more real hosts than that.
 
 ## Why states still go by the streams that started the hosts
 
@@ -48,6 +51,13 @@ So with no route, 257 hosts on which `srun` hangs would take 90 s, where they to
 
 The review would have deleted the file in which an agent keeps its news. It is now one state, and still there. A stream can fall silent before a rank starts, and the agent can then be killed under that rank.
 Without the file, that host looks like one whose cache died while idle, which must not fail a job of wrapped ranks.
+
+## The split
+
+`launch/wrap` has `Cache` and the rewriting of commands, and `launch/signals` the foreground process. The protocol is in `control`.
+The listener's side and the choice of prefix are still in `launch`. The first uses about 70 of its private names, and the second is mostly methods of `Fleet`, so neither could go by a move alone.
+
+A site's launch still goes down `launch/fanout`, which only carries lines. The spawners of ssh do the same job, and could replace it if they had its leases. That would save roughly 1,700 tokens, and was not tried.
 
 ## What I got wrong
 

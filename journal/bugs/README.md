@@ -357,6 +357,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-log-blocks-handover`](review-log-blocks-handover.md) | A root whose mount hung never handed over, if its log was on that mount |
 | fixed | [`scale-silent-rack-stalls-root`](scale-silent-rack-stalls-root.md) | When a rack went silent, the root stopped fetching for seconds at a time |
 | fixed | [`scale-one-dead-node-third-pass`](scale-one-dead-node-third-pass.md) | One dead node made the third pass over a large input fail on every other node |
+| fixed | [`scale-9600-silent-idle-hosts-fail-job`](scale-9600-silent-idle-hosts-fail-job.md) | 257 silent hosts failed a right job, though they had never had a rank |
 | fixed | [`late_hung_front`](late_hung_front.md) | A read that had waited 20 s when its front hung ended at 36 s |
 | fixed | [`one_flaky_node`](one_flaky_node.md) | One node of eight rebooted four times, and files gave `EIO` for good |
 | fixed | [`campaign`](campaign.md) | Files gave `EIO` for good while roots were struck |
