@@ -50,7 +50,9 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a read ends with the oldest call that waits for its pages | 15.2 to 10.5 s, at a patience of 10 | `TestACallThatOnlyWaitsForOthersRequestsEndsInTime` | [call-deadline](call-deadline.md) |
 | **The start** | | | |
 | seeds, and a tree down which hosts fetch the program and the description | the launcher sends 37 MB to 90 hosts over ssh, not 1,056; a full or private `/tmp` stops no other host | `TestTheLauncherSendsTheProgramOnlyToSeeds`, `TestANodeWithAFullDiskIsNamedAndLeftOut`, `TestHostsBelowADeadPausedOrWrongOneGetTheProgramAndTheJob` | [start-down-a-tree](start-down-a-tree.md) |
-| a roll call inside the agents' step | a link that drops costs its node and 1.5 s, not the launch | `TestALinkThatDropsDuringTheStartCostsOnlyItsNode`, `TestAStepGoesOnOnlyIfAllOfItsHostsAnswer` | [start-down-a-tree](start-down-a-tree.md) |
+| a roll call inside the agents' step | a link that drops costs its node and 1.5 s, not the launch | `TestALinkThatDropsDuringTheStartCostsOnlyItsNode` | [start-down-a-tree](start-down-a-tree.md) |
+| a step outwaits its late tasks beside a spare | 20,000 hosts with one task in 100 late start after 2 s; before, never | `TestEveryLiveHostGetsOneAgentThoughEachStepHasLateTasks` | [branches](branches.md) |
+| hosts of `ssh` and Flux start each other | the launcher of 20,000 holds 75 descriptors, not 60,000 | `TestTheLauncherOfALargeJobHoldsFewThreadsProcessesAndDescriptors`, `TestAPBSJobsHostsStartEachOtherAndOutliveTheirHead` | [branches](branches.md) |
 | going on without hosts after 2 s of no progress | a dead node costs 2 s, not the timeout | `TestADeadNodeDoesNotHoldUpTheStart`, `TestRanksOfASlowNodeWaitForItsCache` | [launching](launching.md) |
 | agents choose their ports | two jobs on a node never clash | `TestTwoJobsShareNodesAndEvenAskForOnePort` | [launching](launching.md) |
 | agents outlive a lost launcher; sweeping of abandoned directories | ranks keep their cache; nothing blocks the next job | `TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost`, `TestWhatSIGKILLLeavesIsSweptByTheNextJob` | [launching](launching.md) |

@@ -55,7 +55,7 @@ since on a diskless node it is memory.
 
 ## Outside Slurm
 
-One `ssh` for each host, all from the launcher. A tree of `ssh` would scale further, but the death of
+Large jobs now use [branches](branches.md). At first there was one `ssh` for each host, all from the launcher. A tree of `ssh` would scale further, but the death of
 an interior host would close the input of every agent below it, and end healthy nodes. `mpiexec` was
 not used as the starter, since it gives its input to one rank and ends all ranks when one dies.
 

@@ -669,6 +669,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | | case | bug |
 |---|---|---|
 | fixed | [`start-hosts-stampede-seeds`](start-hosts-stampede-seeds.md) | If one level of the start's tree takes over a second, the hosts below it crowd onto the seeds, transfers are cut off and begun again, and a healthy launch fails |
+| fixed | [`scale-roll-call-never-ends`](scale-roll-call-never-ends.md) | If each Slurm step had a task that was 2 s late, the cache never started |
 | open | [`scale-cut-between-two-racks-fails-job`](scale-cut-between-two-racks-fails-job.md) | A lost link between two racks gives EIO on nearly all nodes, even those of a third rack that can reach every node |
 | fixed | [`scale-rack-lost-in-preload-fails-reads`](scale-rack-lost-in-preload-fails-reads.md) | If a rack crashes during a `--path` preload, ranks are let go as if nothing was lost, and get EIO on healthy nodes |
 | fixed | [`review-small-files-starve-large-read`](review-small-files-starve-large-read.md) | While some hundreds of readers keep reading small files, a read of any file over 1 MiB never gets its turn at storage, and gives EIO |
