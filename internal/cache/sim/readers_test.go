@@ -175,3 +175,14 @@ func TestTheRootHasFewConnectionsWithTheMostReaders(t *testing.T) {
 	require.Zero(t, w.refetches())
 	require.Less(t, *most, limit)
 }
+
+// Replicas must not take a chunk's first trip into its tree for a sign that it is in use, or old chunks would push out new ones.
+func TestReadersLeaveNoSlowNodeBehind(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8, cache: 64 * MiB})
+	w.spec.Readers = 4
+	input := w.files("input", 2000, item.ChunkSize)
+	w.readAtOwnPaces(input)
+	require.Empty(t, w.errors)
+	require.Less(t, w.refetches(), len(input)/20)
+}
