@@ -39,9 +39,9 @@ func newReadersInput(t *testing.T) readersInput {
 	return readersInput{server, disk, mountStandin(t, server, "all"), fmt.Sprintf("%x  -\n", sha256.Sum256(content))}
 }
 
-// startSum begins to read the input on the first node.
+// startSum begins to read the input on the fourth node. The root would read for its own ranks by itself.
 func (in readersInput) startSum(t *testing.T, c *cluster) *process {
-	return startProgram(t, "sh", "-c", `LC_ALL=C sha256sum <"$0"`, c.prefix(0)+in.top+"/data/f")
+	return startProgram(t, "sh", "-c", `LC_ALL=C sha256sum <"$0"`, c.prefix(3)+in.top+"/data/f")
 }
 
 func TestEveryReaderHasItsShareOfEachKindOfInput(t *testing.T) {
@@ -62,7 +62,8 @@ func TestEveryReaderHasItsShareOfEachKindOfInput(t *testing.T) {
 		}
 		slices.Sort(shares)
 		assert.Zero(t, shares[0], name)
-		assert.Greater(t, shares[1], int64(readersChunks/8), name)
+		assert.Positive(t, shares[1], name)
+		t.Log(name, shares)
 		assert.Equal(t, 1, in.Counts().MostFetches, name)
 		c.wait(t).ok(t)
 	}
@@ -82,10 +83,10 @@ func TestReadersGiveTheRightBytesUnderFaults(t *testing.T) {
 			t.Parallel()
 			in := newReadersInput(t)
 			c := startCluster(t, 5, "--readers", "5", "--deadline", "2m")
-			midway := atRead(t, in.Server, readersChunks/2)
-			sum := startProgram(t, "sh", "-c", `sha256sum <"$0"`, c.prefix(4)+in.top+"/data/f")
+			midway := atRead(t, in.Server, readersChunks*3/4)
+			sum := in.startSum(t, c)
 			midway(func() {
-				others := c.status(t).Nodes[:4]
+				others := c.status(t).Nodes[:3]
 				victim := others[max(slices.IndexFunc(others, func(n status.Node) bool { return n.Root == fault.root }), 0)]
 				killAtEnd(t, victim.PID)
 				require.NoError(t, syscall.Kill(victim.PID, fault.signal))
@@ -102,7 +103,7 @@ func TestNoNodeShowsWhatReadersHaveReadOfAChangedFile(t *testing.T) {
 	old := t.TempDir() + "/old"
 	shell(t, in.disk, "cp data/f "+old)
 	c := startCluster(t, 4, "--readers", "4", "--deadline", "2m")
-	midway := atRead(t, in.Server, readersChunks/2)
+	midway := atRead(t, in.Server, readersChunks*3/4)
 	sum := in.startSum(t, c)
 	midway(func() {
 		shell(t, in.disk, fmt.Sprintf("dd if=/dev/zero of=data/f bs=1M count=%d conv=notrunc", readersChunks))

@@ -216,6 +216,11 @@ func (c rootCache) Readings(ctx context.Context) map[int]root.Reading {
 	return readings
 }
 
+func (c rootCache) SeesShards() (sees bool) {
+	c.do(func() { sees = c.core.Router.SeesShards() })
+	return sees
+}
+
 func (c rootCache) Reader(key item.Key, chunks uint32, isFit func(int) bool) (_ int, isOther bool) {
 	reader := c.self
 	c.do(func() { reader = c.core.Reader(key, chunks, c.spec.Readers, isFit) })

@@ -59,7 +59,18 @@ type heldRead struct {
 
 // mayDelegate is asked before f has its grant.
 func (r *Root) mayDelegate(f *fetch) bool {
-	return r.Spec.Readers > 1 && f.key.Kind == item.KindChunk && r.hasSpareFetch(f) && !r.hasPieces(f.key) && r.Storage.MaySplit(f.key.Path)
+	switch input := r.input.Load(); {
+	case r.Spec.Readers < 2 || f.key.Kind != item.KindChunk:
+		return false
+	case !r.hasSpareFetch(f) || r.hasPieces(f.key) || !r.Storage.MaySplit(f.key.Path):
+		return false
+	case r.isWalked(f.key):
+		return true
+	case r.isLarge() && (input == nil || input.holds(f.key)) && !r.Peers.Crowded():
+		return true // the hold has counted on the readers' rate. A new root has yet to find out what is input
+	}
+	// What all nodes read must cross each one's link anyway, and goes down the trees best from the root.
+	return r.Peers.SeesShards()
 }
 
 // readElsewhere takes the first two steps. Its answer is a refusal, or else empty.
@@ -71,7 +82,6 @@ func (r *Root) readElsewhere(f *fetch) (item.Answer, error) {
 	if !isOther || r.Storage.Allow(r.ctx, 1) != nil {
 		return item.Answer{}, errGrantUnused
 	}
-	f.turn.part.Withdraw()
 	read := &delegatedRead{reader: reader, name: f.key.Append(nil).Int(r.Scheduler.Now().UnixNano())}
 	asked := r.spawn(func() error { return r.askToRead(read, f.base) })
 	// A reader is late only if storage answers the root meanwhile.
@@ -84,10 +94,16 @@ func (r *Root) readElsewhere(f *fetch) (item.Answer, error) {
 		f.read = read
 		return r.Storage.Validate(storage.WithTurn(r.ctx, f.turn), f.key, f.base)
 	}
+	return item.Answer{}, r.rest(f, reader, err)
+}
+
+// rest has other readers take the share of one that has failed. It returns why, as an error on which Fetch tries again.
+func (r *Root) rest(f *fetch, reader int, why error) error {
+	f.readerIsLate = errors.Is(why, context.DeadlineExceeded)
 	if _, before := r.delegations.failed.Swap(reader, r.Scheduler.Now()); !before {
-		slog.Warn("a reader of storage has failed, and others take its share for a while", "node", reader, "why", err)
+		slog.Warn("a reader of storage has failed or is slow, and others take its share for a while", "node", reader, "why", why)
 	}
-	return item.Answer{}, errors.Join(err, ledger.ErrConflict)
+	return errors.Join(why, ledger.ErrConflict)
 }
 
 // awaitFor returns e's outcome, or context.DeadlineExceeded.
@@ -127,12 +143,12 @@ func (r *Root) admit(f *fetch) error {
 	defer kept()
 	f.turn.leave()
 	request := wire.Writer(nil).Bytes(read.name).Bool(true).Int(int64(budget.Left)).Bool(budget.Early).Bool(budget.Walked).Int(budget.JobFetched)
-	err := r.within(r.ctx, r.Spec.Patience()/3, func() error {
+	err := r.within(r.ctx, r.Spec.Patience()/3, func() error { // copies wait behind all that ranks ask of the reader
 		_, err := r.Peers.AskReader(read.reader, request)
 		return err
 	})
 	if err != nil {
-		return ledger.ErrConflict
+		return r.rest(f, read.reader, err)
 	}
 	return ErrElsewhere
 }

@@ -10,6 +10,7 @@ import (
 type noReaders interface {
 	Reader(item.Key, uint32, func(int) bool) (int, bool)
 	AskReader(int, []byte) ([]byte, error)
+	SeesShards() bool
 	MaySplit(string) bool
 	ReadUnvalidated(context.Context, item.Key, item.Entry, []byte) (item.Answer, int, error)
 	Validate(context.Context, item.Key, item.Entry) (item.Answer, error)

@@ -57,6 +57,8 @@ type fetch struct {
 	// delegable says that another node may read it, and read is set once one has.
 	delegable bool
 	read      *delegatedRead
+	// readerIsLate says that the last attempt gave up waiting for that node. A search would wait for it again.
+	readerIsLate bool
 	// checker, if set, has its answer wait for a round.
 	checker storage.Checker
 	// check is set if it is one of the launch memory's. If that finds its name unchanged, nothing is cached.
@@ -79,7 +81,7 @@ func (r *Root) isGuessedDir(f *fetch) bool {
 // returns at once, but a fetch that has been granted is always seen through.
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
 	growStack()
-	for f := (&fetch{key: key, urgency: urgency}); ; f = (&fetch{key: key, urgency: urgency, failedSince: f.failedSince}) {
+	for f := (&fetch{key: key, urgency: urgency}); ; f = (&fetch{key: key, urgency: urgency, failedSince: f.failedSince, readerIsLate: f.readerIsLate}) {
 		err := r.fetch(ctx, f)
 		// Look again if another has just fetched it, or if this fetch was spent on an outage.
 		if !errors.Is(err, ledger.ErrConflict) && !errors.Is(err, storage.ErrUnvalidated) {

@@ -240,10 +240,14 @@ func (r *Root) budget(key item.Key) Budget {
 	if spent == 0 { // it was made from another item, whose copies are the ones to keep
 		return Budget{Left: r.Spec.MaxFetches}
 	}
-	input := r.input.Load()
-	b := Budget{Spent: spent, Left: r.left(key), Early: input.isHeadStart(key), Walked: input.fetches(key) || r.loading.Load().fetches(key)}
+	b := Budget{Spent: spent, Left: r.left(key), Early: r.input.Load().isHeadStart(key), Walked: r.isWalked(key)}
 	if r.Spec.Readers > 1 {
 		b.JobFetched = r.fetchedBytes.Load()
 	}
 	return b
+}
+
+// isWalked reports whether a walk has key under way.
+func (r *Root) isWalked(key item.Key) bool {
+	return r.input.Load().fetches(key) || r.loading.Load().fetches(key)
 }

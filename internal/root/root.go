@@ -70,6 +70,8 @@ type Peers interface {
 	Crowded() bool
 	// Readings returns one for each node that answers.
 	Readings(context.Context) map[int]Reading
+	// SeesShards reports whether most chunks that were lately asked for have one node each to read them.
+	SeesShards() bool
 	// Reader returns the node that is to read a chunk of a file that has so many. It passes over those that are not fit.
 	Reader(_ item.Key, chunks uint32, isFit func(node int) bool) (node int, isOther bool)
 	// AskReader returns the reply of ServeDelegated. The request reaches one process of the node at most, and only once.

@@ -19,7 +19,7 @@ const searchEvery = time.Second
 // interrupted, since a search cut short would pass for a lost item. It fails if the
 // item should not be fetched again just now.
 func (r *Root) fromPeers(f *fetch) (found bool, err error) {
-	if f.seen == 0 {
+	if f.seen == 0 || f.seen == 1 && f.readerIsLate {
 		return false, nil
 	}
 	budget := r.budget(f.key)

@@ -87,7 +87,7 @@ func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
 	t.PassesInput = r.isBesideHold(f)
 	t.Exclusive = f.isStat() && !r.isGuessedDir(f) && r.Storage.ValidatesInTurn(f.basePath)
 	// A request that fails costs each of its chunks a fetch.
-	if f.key.Kind == item.KindChunk && r.hasSpareFetch(f) {
+	if f.key.Kind == item.KindChunk && r.hasSpareFetch(f) && !f.delegable {
 		t.PerRequest = r.Storage.ChunksPerRequest(f.key.Path)
 	}
 	f.turn = t

@@ -155,7 +155,7 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 	case protocol.OpPeek:
 		return on(protocol.ReadPeek(body))(func(p protocol.Peek) {
 			if n.Router.Peek(from, p); p.Need != protocol.Keeping && !p.Relay && !p.Repeat {
-				n.Replica.Peeked(from, p.ID, p.Need)
+				n.Replica.Peeked(from, p.ID)
 			}
 		})
 	case protocol.OpFail:

@@ -19,7 +19,7 @@ func TermsOf(b root.Budget) replica.Terms {
 	case b.Delegated && b.Walked:
 		terms.Bypass = protocol.Keeping
 	case b.Delegated:
-		terms.Bypass = protocol.Referred
+		terms.Bypass = protocol.Ahead
 	}
 	return terms
 }

@@ -90,9 +90,6 @@ const (
 	Idle    Need = 1 << item.Idle
 	Keeping Need = 1 << item.Urgencies // a replica is fetching its copy
 
-	// Referred is a replica's need of a chunk that is not from the root, which will refer those who wait to that replica.
-	Referred = Ahead | Keeping
-
 	needs = int(Keeping) << 1
 )
 

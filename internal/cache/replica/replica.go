@@ -113,12 +113,8 @@ func New(c Config) *Replica {
 
 // Peeked notes that a node has come for an item that it could not get from its tree. The
 // first time, it may only be a late reader of a stream.
-func (k *Replica) Peeked(from topology.Node, id item.ID, need protocol.Need) {
-	switch c := k.room.copies[id]; {
-	case c == nil:
-	case c.awaited: // this is its next replica, or else the tree's first request
-		c.awaited = need == protocol.Referred
-	default:
+func (k *Replica) Peeked(from topology.Node, id item.ID) {
+	if c := k.room.copies[id]; c != nil {
 		bit := uint64(1) << (from % 64)
 		if c.peekers&bit != 0 {
 			k.room.reuse(c)

@@ -126,8 +126,6 @@ type kept struct {
 	piece bool
 	// secured says that it has come, and that the cache keeps it.
 	secured bool
-	// awaited says that it has yet to be sent to the node that it was fetched for.
-	awaited bool
 }
 
 // adopt counts a copy that an earlier process kept.
@@ -252,7 +250,7 @@ func (r *room) reserve(o protocol.Offer) bool {
 	for !r.fits(o.Size, surplus) {
 		r.giveWay(r.victim(rankCount))
 	}
-	r.put(&kept{id: o.ID, size: o.Size, after: o.Holder, stake: o.Stake, piece: o.Piece, awaited: o.Bypass == protocol.Referred}, rankOf(o))
+	r.put(&kept{id: o.ID, size: o.Size, after: o.Holder, stake: o.Stake, piece: o.Piece}, rankOf(o))
 	return true
 }
 

@@ -60,6 +60,9 @@ func (r *Router) weigh(from topology.Node, w protocol.Want, id item.ID) {
 	}
 }
 
+// SeesShards reports whether most chunks that were lately asked for have one reader.
+func (r *Router) SeesShards() bool { return r.shards.evidence >= enoughEvidence }
+
 func (r *Router) isLarge() bool { return r.Topology.Nodes() > mostReaders }
 
 // soleReader returns the one node for which f's chunk is wanted, if that is worth telling to a source.
@@ -71,7 +74,7 @@ func (r *Router) soleReader(f *flight, source topology.Node) []topology.Node {
 	switch {
 	case f.key.Kind != item.KindChunk || !forOne && !forSlices || len(f.borrowers) > 0:
 		return nil
-	case source == r.lead.Root && r.shards.evidence < enoughEvidence:
+	case source == r.lead.Root && !r.SeesShards():
 		return nil
 	case forSlices || protocol.IsLocal(f.askers[0].node):
 		return []topology.Node{r.Self}

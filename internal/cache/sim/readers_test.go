@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/cache/call"
+	"kestrel.example/treecache/internal/cache/health"
 	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -42,6 +43,7 @@ func (c storageClient) ReadUnvalidated(ctx context.Context, key item.Key, file i
 		scheduler(c).sleep(time.Hour)
 	}
 	c.unvalidated[key] = true
+	c.readersReads++
 	return answer, 1, nil
 }
 
@@ -55,6 +57,8 @@ func (c storageClient) Validate(_ context.Context, key item.Key, _ item.Entry) (
 	delete(c.unvalidated, key)
 	return item.Answer{}, nil
 }
+
+func (c rootCache) SeesShards() bool { return c.core.Router.SeesShards() }
 
 func (c rootCache) Reader(key item.Key, chunks uint32, isFit func(int) bool) (int, bool) {
 	reader := c.core.Reader(key, chunks, c.spec.Readers, isFit)
@@ -110,14 +114,18 @@ func TestAFaultyReaderCostsAChunkOneFetchAtMost(t *testing.T) {
 		// free says that it costs no fetch at all.
 		free bool
 	}{
-		"none":               {func(*node) {}, true},
-		"killed":             {(*node).kill, false},
-		"restarted":          {func(n *node) { n.kill(); n.spawn() }, false},
-		"rebooted":           {func(n *node) { n.kill(); n.boot() }, false},
-		"paused":             {(*node).pause, false},
-		"paused for 1 s":     {func(n *node) { n.pause(); n.after(time.Second, n.resume) }, false},
-		"paused for 5 s":     {func(n *node) { n.pause(); n.after(5*time.Second, n.resume) }, false},
-		"cut off":            {func(n *node) { n.cut(n) }, false},
+		"none":           {func(*node) {}, true},
+		"killed":         {(*node).kill, false},
+		"restarted":      {func(n *node) { n.kill(); n.spawn() }, false},
+		"rebooted":       {func(n *node) { n.kill(); n.boot() }, false},
+		"paused":         {(*node).pause, false},
+		"paused for 1 s": {func(n *node) { n.pause(); n.after(time.Second, n.resume) }, false},
+		"paused for 5 s": {func(n *node) { n.pause(); n.after(5*time.Second, n.resume) }, false},
+		"cut off":        {func(n *node) { n.cut(n) }, false},
+		"on a crawling link": {func(n *node) {
+			n.linkRate = 1e6
+			n.after(10*time.Second, func() { n.stepBackEvery(health.ShunFor.Duration()) }) // as a real node does, but later
+		}, false},
 		"unmounted":          {func(n *node) { n.mount = unmounted }, true},
 		"losing replies":     {func(n *node) { n.mount = losesReplies }, false},
 		"hanging":            {func(n *node) { n.mount = hanging }, false},
@@ -125,12 +133,12 @@ func TestAFaultyReaderCostsAChunkOneFetchAtMost(t *testing.T) {
 		"the root is paused": {func(n *node) { n.all[0].pause(); n.after(5*time.Second, n.all[0].resume) }, false},
 		"storage stalls":     {func(n *node) { n.storageFree = n.now + 10*time.Second }, true},
 	} {
-		for _, use := range []string{"named", "preloaded", "unnamed shards", "unnamed whole"} {
+		for _, use := range []string{"named", "preloaded", "unnamed"} {
 			t.Run(name+", "+use, func(t *testing.T) {
 				t.Parallel()
 				w := start(t, setup{nodes: 12, linkRate: 250e6, storageRate: 500})
 				w.spec.Readers = 6
-				victim, l := w.all[3], launch{ranks: 4, chunks: 1440, sharded: use != "unnamed whole"}
+				victim, l := w.all[3], launch{ranks: 4, chunks: 1440, sharded: true}
 				if use == "named" { // so many that all ask at once, and the hold has to judge
 					l.ranks = l.chunks / w.nodes
 				}
@@ -151,6 +159,7 @@ func TestAFaultyReaderCostsAChunkOneFetchAtMost(t *testing.T) {
 					require.LessOrEqual(t, fetches, w.leader.ledger.Fetches(id), "storage has served a read with no grant")
 					require.LessOrEqual(t, fetches, 2)
 				}
+				require.Greater(t, w.readersReads, l.chunks/4)
 				if c.free {
 					require.Zero(t, w.refetches())
 				}
@@ -176,7 +185,7 @@ func TestTheRootHasFewConnectionsWithTheMostReaders(t *testing.T) {
 	require.Less(t, *most, limit)
 }
 
-// Replicas must not take a chunk's first trip into its tree for a sign that it is in use, or old chunks would push out new ones.
+// The root reads what all nodes stream. From readers it would be fetched again for a sixth of its chunks.
 func TestReadersLeaveNoSlowNodeBehind(t *testing.T) {
 	t.Parallel()
 	w := start(t, setup{nodes: 8, cache: 64 * MiB})
@@ -185,4 +194,39 @@ func TestReadersLeaveNoSlowNodeBehind(t *testing.T) {
 	w.readAtOwnPaces(input)
 	require.Empty(t, w.errors)
 	require.Less(t, w.refetches(), len(input)/20)
+}
+
+// The hold lets ranks start by the rate of all readers, so that must last.
+func TestAJobThatWasHeldWithReadersOutlastsAFaultAtItsRelease(t *testing.T) {
+	t.Parallel()
+	for pattern, l := range map[string]wholeLaunch{"shards": {reads: inShards}, "dealt": {reads: dealt}, "in step": {reads: inStep}} {
+		for name, fault := range map[string]func(reader *node){
+			"storage slows to two fifths": func(n *node) { n.storageRate = n.storageRate * 2 / 5 },
+			"a reader is killed":          (*node).kill,
+			"a reader's mount hangs":      func(n *node) { n.mount = hanging },
+			"the root is paused":          func(n *node) { n.leader.pause() },
+		} {
+			t.Run(pattern+", "+name, func(t *testing.T) {
+				t.Parallel()
+				w := start(t, setup{nodes: 16, linkRate: 80e6, storageRate: 200, cache: 2 * GiB})
+				w.spec.Readers = 8
+				l := l
+				l.ranks, l.stackChunks, l.chunks = 200, 16, 3200
+				victim := w.all[3]
+				if name == "the root is paused" {
+					victim = w.leader
+				}
+				began := w.now
+				l.start(w, victim)
+				for w.released == 0 {
+					w.step()
+				}
+				fault(victim)
+				w.finish()
+				t.Logf("held for %v, slowest call %v, %d refetches", w.released-began, w.slowest, w.refetches())
+				require.Empty(t, w.errors)
+				require.Greater(t, w.released-began, 5*time.Second)
+			})
+		}
+	}
 }

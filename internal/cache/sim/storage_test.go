@@ -29,6 +29,8 @@ type fileServer struct {
 	operations int
 	// unvalidated has the chunks that readers have read since the root last validated them.
 	unvalidated map[item.Key]bool
+	// readersReads counts those reads.
+	readersReads int
 	// storageFree is when it can start another.
 	storageFree time.Duration
 }
