@@ -199,7 +199,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [lustre](lustre.md) | What did a trial on Lustre show, and change? | |
 | [keyed-ids](keyed-ids.md) | Can two paths be one item? | |
 | [proofs](proofs.md) | How can a second launch keep storage busy? | its two passes, and a stat as an item |
-| [prover](prover.md) | What does a second launch lose over storage's floor? | |
+| [prover](prover.md) | What does a second launch lose over storage's floor? | its schedule and workers |
 | [first-import](first-import.md) | Why does a first `import` take almost three times a warm run? | |
 | [first-import-cpu](first-import-cpu.md) | What can a first `import` save on its cores? | |
 | [known-listings](known-listings.md) | Why did a second launch make 9% more operations? | |
@@ -207,6 +207,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [scribe](scribe.md) | Who should write the memory? | compressing in turns |
 | [compressed-items](compressed-items.md) | Where should a first launch compress? | |
 | [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |
+| [one-queue](one-queue.md) | How long can a rank wait at the root? | |
 | [one-window](one-window.md) | How can one window fill far storage, and yield on busy storage? | |
 | [many-jobs](many-jobs.md) | What do many short jobs cost storage? | |
 | [submit](submit.md) | How does a job find what was frozen for it? | |

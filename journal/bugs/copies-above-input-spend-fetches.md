@@ -20,3 +20,6 @@ The script itself showed nothing in 18 launches with copies every 0.3 s. Loops o
 **Cause.** Each new change time of `me/run` voids the reads under way, and each voided read is a fetch.
 
 **Tried.** With second fetches kept out of the rounds of looks, so that they are exposed for less time, 3 of 12 launches still failed at 0.3 s. That was not kept.
+
+**No sound rule was found for launches.** A copy leaves the stamps that a new name and a swap leave, and bytes do not show which tree gave them. So a read that meets one must be made again, and promise 2 allows three.
+A modification time that has gone back shows that times were set, but not that no swap followed. A save has no such limit, and could read the doubted answers again. That was not built, so the row stays open.
