@@ -121,9 +121,12 @@ for at in range(0, os.fstat(old).st_size, 1 << 20):
 
 func TestReadersShareOneBudgetOfOperations(t *testing.T) {
 	t.Parallel()
-	const perSecond = 50
+	// The slack is for the lookups of a reader that is given up on before it has reported them.
+	const perSecond, slack = 50, 30
 	in := newReadersInput(t)
 	c, began := startCluster(t, 4, "--readers", "4", "--storage-ops", fmt.Sprint(perSecond)), time.Now()
+	before := status.Summarize(c.status(t)).Storage.Calls
 	assert.Equal(t, in.sum, in.startSum(t, c).wait(t).ok(t))
-	assert.Greater(t, time.Since(began), (readersChunks-1)*time.Second/perSecond)
+	calls := status.Summarize(c.status(t)).Storage.Calls - before
+	assert.Less(t, float64(calls), perSecond*time.Since(began).Seconds()+slack)
 }
