@@ -250,6 +250,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [ledger-review](ledger-review.md) | What did a second reader find in the ledger, `du` and huge listings? | the same |
 | [arena](arena.md) | How does nothing wait on a disk? | |
 | [room](room.md) | What gives way when the caches are full? | keepers that pace readers; extra copies |
+| [whole-disk](whole-disk.md) | How much of the disk may a cache take? | |
+| [unread-bytes](unread-bytes.md) | Can no fetched byte be dropped before it is read? | homes that hold unread chunks |
 | [quota](quota.md) | How does a launch memory learn its quota? | a probe each time that it grew |
 | [streams](streams.md) | What does a streamed byte cost? | TLS for data; the pager's own detector |
 | [shard-edges](shard-edges.md) | Why were the chunks where shards meet fetched twice? | |

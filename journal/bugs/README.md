@@ -383,7 +383,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core3-ready-unadmitted-below-dead-relay`](core3-ready-unadmitted-below-dead-relay.md) | A rebooted node below a dead relay said `ready` with no vote |
 | fixed | [`launch-lost-replies`](launch-lost-replies.md) | The launch asks storage again without limit when its replies are lost |
 | fixed | [`recovery3-read-outage-jams-hold`](recovery3-read-outage-jams-hold.md) | Failing reads spent all the fetches of a preload |
-| open | [`recovery3-read-outage-kills-file`](recovery3-read-outage-kills-file.md) | A file whose reads fail for 20 s, while its `stat` works, is lost to the job |
+| limit | [`recovery3-read-outage-kills-file`](recovery3-read-outage-kills-file.md) | A file whose reads fail for 20 s, while its `stat` works, is lost to the job |
 | fixed | [`recovery3-trial-spends-last-fetch`](recovery3-trial-spends-last-fetch.md) | A root's trial handover cost items their last fetch |
 | fixed | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
 | fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
@@ -451,7 +451,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`uncached-python-beside-job-kills-ranks`](uncached-python-beside-job-kills-ranks.md) | A `__pycache__` made outside the job kills it |
 | open | [`new-conda-env-kills-running-job`](new-conda-env-kills-running-job.md) | `conda create` kills a running job, by adding hard links |
 | fixed | [`lmdb-reader`](lmdb-reader.md) | Another reader's lock file fails a reader of LMDB |
-| open | [`epochs-over-large-input-fail`](epochs-over-large-input-fail.md) | A fourth pass over input that outgrows the caches fails |
+| limit | [`epochs-over-large-input-fail`](epochs-over-large-input-fail.md) | A fourth pass over input that outgrows the caches fails |
 | open | [`mpiio`](mpiio.md) | MPI-IO cannot make its side files beside input |
 | open | [`frozen_node_v1`](frozen_node_v1.md) | Ranks hang while the freezer of cgroup v1 holds all of their node's cache processes, unless `fusectl` is mounted |
 | fixed | [`parent-outlives-killed-child`](parent-outlives-killed-child.md) | When a node's ranks are killed, one can go on for a moment after its child |
@@ -687,7 +687,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`history-small-caches-lose-midsize-files`](history-small-caches-lose-midsize-files.md) | Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO |
 | fixed | [`memory-snapshot-chunks-crowd-out-input`](memory-snapshot-chunks-crowd-out-input.md) | A centre's snapshot makes a job fail with `EIO` on its input, though all that the job reads takes 40% of its caches |
 | fixed | [`input-one-shuffled-pass-of-large-records-fails`](input-one-shuffled-pass-of-large-records-fails.md) | A single shuffled pass by `pread` over records of just over 1 MiB gives EIO |
-| open | [`history-one-mapped-shuffled-pass-fails`](history-one-mapped-shuffled-pass-fails.md) | One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault |
+| fixed | [`history-one-mapped-shuffled-pass-fails`](history-one-mapped-shuffled-pass-fails.md) | One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault |
 | fixed | [`input-one-pass-by-columns-fails`](input-one-pass-by-columns-fails.md) | One pass over large input, column by column, gives EIO |
 | fixed | [`history-one-strided-pass-fails`](history-one-strided-pass-fails.md) | One strided pass over input that outgrows the caches gives EIO half way, with no fault |
 | open | [`input-new-root-leaves-readers-behind`](input-new-root-leaves-readers-behind.md) | One kill of the root node's cache process makes a first pass in order over large input give EIO |
@@ -695,8 +695,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`input-uneven-caches-refuse-preload`](input-uneven-caches-refuse-preload.md) | If the first host's cache is smaller than the others', a `--preload` that fits is refused |
 | fixed | [`input-full-disks-fail-one-pass`](input-full-disks-fail-one-pass.md) | When the job fills its nodes' local disks, one pass in order over the input gives EIO |
 | fixed | [`front-hard-links-share-fetch-limit`](front-hard-links-share-fetch-limit.md) | A single pass over large input fails with `EIO` if a file has four hard links in it |
-| open | [`input-second-shuffled-pass-fails`](input-second-shuffled-pass-fails.md) | The second shuffled pass over large input fails, though the launch says that three are allowed |
-| open | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
+| fixed | [`input-second-shuffled-pass-fails`](input-second-shuffled-pass-fails.md) | The second shuffled pass over large input fails, though the launch says that three are allowed |
+| fixed | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
 | open | [`input-third-pass-leaves-slow-node-behind`](input-third-pass-leaves-slow-node-behind.md) | In the third pass over large input, nodes that read a little slower get EIO |
 | open | [`input-slow-link-in-last-pass-stalls-job`](input-slow-link-in-last-pass-stalls-job.md) | In the last allowed pass, one standby with a slow link stalls the whole job, and healthy nodes get EIO |
 | fixed | [`late-reader-loses-last-fetch`](late-reader-loses-last-fetch.md) | In a third pass, a rank that reads all files' headers before their bodies gets `EIO` for many of them, with no fault |

@@ -1,5 +1,5 @@
 # One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault
-Case: `history-one-mapped-shuffled-pass-fails`. Group: `input`. Status: open.
+Case: `history-one-mapped-shuffled-pass-fails`. Group: `input`. Status: fixed.
 
 **Found by** an independent tester (a model), and shown by the case.
 
@@ -9,4 +9,4 @@ Case: `history-one-mapped-shuffled-pass-fails`. Group: `input`. Status: open.
 
 **Test.** `TestPiecesFollowTheRanksCallAndNotTheKernelsRequest` and `TestAKernelsGuessTakesOnlyAFirstFetch`.
 
-**Runs.** Right 3 of 3. Two more ended with "the rig failed or timed out", on an overloaded machine. The slower pass may be why. It stays open until it has had five runs.
+**Runs.** Right 3 of 3. Two more ended with "the rig failed or timed out", on an overloaded machine. The slower pass may be why. It was later right 5 of 5. `TestOneShuffledPassByPageFaultsGivesNoError` replaces the script, and fails if reading ahead counts as a demand.

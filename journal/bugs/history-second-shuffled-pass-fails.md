@@ -1,5 +1,5 @@
 # Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth
-Case: `history-second-shuffled-pass-fails`. Group: `input`. Status: open.
+Case: `history-second-shuffled-pass-fails`. Group: `input`. Status: fixed.
 
 **Found by** an independent tester (a model).
 

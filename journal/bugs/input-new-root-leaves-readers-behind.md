@@ -10,3 +10,5 @@ Case: `input-new-root-leaves-readers-behind`. Group: `input`. Status: open.
 **Test.** `TestANewRootLeavesNoSlowNodeBehind`.
 
 **Runs.** Right 3 of 5. So it stays open. The machine was badly overloaded, and what failed was not traced. A lead: while a survey is late, the root goes by the last one, and a new root assumes that no node is behind.
+
+After [the changes for shuffled input](../unread-bytes.md), which do not aim at it, it was right 4 of 5, again on an overloaded machine.

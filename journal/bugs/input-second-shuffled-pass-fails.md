@@ -1,5 +1,5 @@
 # The second shuffled pass over large input fails, though the launch says that three are allowed
-Case: `input-second-shuffled-pass-fails`. Group: `input`. Status: open.
+Case: `input-second-shuffled-pass-fails`. Group: `input`. Status: fixed.
 
 **Found by** an independent tester (a model), and shown by the case.
 
@@ -9,4 +9,4 @@ Case: `input-second-shuffled-pass-fails`. Group: `input`. Status: open.
 
 **Test.** `TestInputIsFetchedOnceIfItFitsAndCanBeReadThreeTimesIfNot`, `TestPiecesFollowTheRanksCallAndNotTheKernelsRequest` and `TestAKernelsGuessTakesOnlyAFirstFetch`.
 
-**Runs.** Right 5 of 5. But in the one finished run of the third pass's script, whose first two passes are the same, 2 of 352 reads of the second failed, where 185 had before the fix. That was not traced, so it stays open.
+**Runs.** Right 5 of 5. But in the one finished run of the third pass's script, whose first two passes are the same, 2 of 352 reads of the second failed, where 185 had before the fix. That was not traced. With [less waste](../unread-bytes.md) it was right 5 of 5 again, and so were the first two passes in 5 of 5 runs of that other script. Its cell in `TestInputOfTwiceTheCachesPassesThreeTimesThoughTheKernelReadsAhead` replaces the script.

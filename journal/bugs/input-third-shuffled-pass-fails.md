@@ -3,7 +3,7 @@ Case: `input-third-shuffled-pass-fails`. Group: `input`. Status: open.
 
 This is what remains of [`input-second-shuffled-pass-fails`](input-second-shuffled-pass-fails.md). Its script is the test. In its one finished run, 0, 2 and 132 of 352 reads failed in the three passes. Its control was not run.
 
-**Cause.** Inferred. Bytes that no rank has asked for may still take their first fetch: whole chunks until the caches are full, and the kernel's read-ahead after that, of up to 1 MiB.
-They have no fetch left after the second pass, and the job keeps only half of its caches' size of those for good. The simulation has no kernel, and passes three times.
+**Cause.** A log of every fetch showed it. Whole chunks that come before the caches are full are evicted mostly unread, and the kernel reads past the end of each long record.
+Those bytes have no fetch left after the second pass, and the job keeps only half of its caches' size of them for good.
 
-**A fix to try.** Give the kernel's read-ahead no fetch at all, and have the root's sample of the input mark the job as crowded from the start. A mapped pass would then go wholly by pages.
+**Tried.** [A rule that drops no unread byte](../unread-bytes.md) failed sooner. With the smaller changes there, the script was right 3 of 5, and the other runs failed 1 and 2 reads of 352. So it stays open.

@@ -1,6 +1,6 @@
 # A file whose reads fail for 20 s, while its `stat` works, is lost to the job
 
-Case: `recovery3-read-outage-kills-file`. Section: 10. Status: open.
+Case: `recovery3-read-outage-kills-file`. Section: 10. Status: limit.
 
 **Found by** an independent tester (a model) of the fixes of recovery, who also showed it for a blip with `--max-fetches 1`.
 
@@ -11,3 +11,5 @@ Case: `recovery3-read-outage-kills-file`. Section: 10. Status: open.
 **Fix.** In part. The fetches were gone after 11 s, and now last 19 s. A rank that waits longer gets an error in any case.
 
 **Tried and wrong.** A read past the file's end would probe without being a fetch, but a FUSE client answers that by itself. It was not built.
+
+**A limit.** A request whose reply is lost looks like one that failed, so each must count, and a fourth would break promise 2. The script still shows it.
