@@ -43,12 +43,12 @@ These are storage's operations for 10,000 files on 2 nodes, one run each unless 
 | 4,000 files: a bystander's `ls -l`, mean ms | 89 | 96 |
 | 40,000 files: a save; a save of the unchanged tree | not run | 129,200; 49,800 |
 
-So the queue gains no operations. The root's RAM in a second launch rose by about 60 MiB, with the checks that wait.
+So the queue gains no operations. The root's RAM in a second launch rose by about 60 MiB, with the checks that wait. Each that had ended kept its fetch too, which was mended after that count.
 
 ## Why the launches miss their targets
 
 - **A first launch** is to take 35,000 for 10,000 files. It has about 33,400 that are no looks, of which 550 are the stats of guessed directories. Looks are 3,500 after chunks, 1,700 for guesses, and 1,350 for what is demanded or fetched ahead.
-- **A second** is to take 12,750. It has 12,200 that are no looks. Its 550 directories are a chain, which takes 50 rounds and 750 looks, and the checks take 1,000.
+- **A second** is to take 12,750. It has 12,300 that are no looks. Its 550 directories are a chain, which takes 50 rounds and 750 looks, and the checks take 1,000.
 - **With `--shuffle`** the trace is in no order, so a round of checks has 90 looks where it has 35. They come to 3,000, and ranks' own stats take 2,100 more.
 - **Scattered reads of input that outgrows the caches** take 18,800 operations where storage alone takes 4,350. A read of 12,000 bytes is 2.3 requests for pieces, a stat and a look. Even with one request that is three times storage's own.
 

@@ -50,7 +50,7 @@ type check struct {
 	run   *run
 	index int
 	taken bool
-	// call is set, under the queue's lock, once it has joined the queue.
+	// call is set, under the queue's lock, while it is in the queue.
 	call *queue.Call
 	// asked is set if it is asked with all urgency, and happens when the answer is validated.
 	asked *event
@@ -134,6 +134,7 @@ func (r *Root) beginChecks(p *validator, urgency item.Urgency) {
 func (r *Root) check(p *validator, c *check, urgency item.Urgency) {
 	f := &fetch{key: c.key(), urgency: urgency, check: c}
 	needsItem := f.key.Kind != item.KindStat || r.fetch(r.ctx, f) == nil && !f.unchanged
+	r.changeQueue(func(time.Time) { c.call = nil }) // or it would keep f for as long as the job lasts
 	if c.asked != nil && needsItem {
 		c.asked.fire(nil)
 	} else if c.asked != nil {
