@@ -57,9 +57,9 @@ func simulate(t *testing.T, count int, m *mockHosts, test func(*testing.T, *mock
 			defer close(l.ended)
 			w.reach(world, deal(members, mostLeaves, launchersBranches))
 		}()
+		defer time.Sleep(time.Minute) // for all to notice the end
+		defer end()
 		test(t, l)
-		end()
-		time.Sleep(time.Minute) // for all to notice
 	})
 }
 
