@@ -57,7 +57,7 @@ func (r *Root) startWave(ctx context.Context, key item.Key) error {
 			return err
 		}
 		first = last.End
-		if wanted := r.watchWave(files, all.patience); wanted > inStep {
+		if wanted := r.watchWave(last, all.patience); wanted > inStep {
 			size = (last.End - last.First) * files / wanted
 		}
 	} else if !all.few(guess, 0) && !r.knowsFiles(ctx) {
@@ -74,17 +74,17 @@ func (r *Root) knowsFiles(ctx context.Context) bool {
 	return len(r.Spec.Memory.Snapshots) > 0 || err == nil && len(earlier.runs) > 0
 }
 
-// watchWave returns the most items of software that ranks have waited for at once. While they still
-// wait for a good part of the files that storage can give in time, it goes on, up to the limit.
-func (r *Root) watchWave(files int64, limit time.Duration) (most int64) {
+// watchWave returns the most items of software that ranks have waited for at once. While they wait for many, it goes on,
+// up to the limit. A call that was left waiting for a directory would ask for its file behind the whole next wave.
+func (r *Root) watchWave(w Wave, limit time.Duration) (most int64) {
 	isNotSoftware := func(key item.Key) bool { return !job.WithinAny(key.Path, r.Spec.Software) }
 	for now, end := time.Duration(0), watchFor; now < end && r.sleep(watchEvery) == nil; now += watchEvery {
 		waiting := int64(len(slices.DeleteFunc(r.Cache.Demanded(), isNotSoftware)))
 		most = max(most, waiting)
 		switch {
-		case waiting > files/8:
+		case waiting > inStep:
 			end = min(now+quietFor, limit)
-		case waiting > 0:
+		case waiting > 0 && w.First == 0: // in a later wave, a few may be left from the one before
 			end = min(now+quietFor, watchFor)
 		}
 	}
