@@ -22,9 +22,9 @@ Up to four is a job in step, and the rest start. Otherwise the next wave is scal
 
 | simulated: 960 ranks on 60 nodes, 1,000 files, 50 operations a second | launch | storage's time | slowest call |
 |---|---|---|---|
-| one file each | 41.5 s | 41.2 | 5.7 |
-| eight each | 64.2 | 64.1 | 8.2 |
-| ten in step, then one each | 41.2 | 40.7 | 5.9 |
+| one file each | 41.8 s | 41.5 | 5.4 |
+| eight each | 64.4 | 64.1 | 6.5 |
+| ten in step, then one each | 41.4 | 40.7 | 4.5 |
 
 | the same job, in step | together | in waves |
 |---|---|---|
@@ -32,10 +32,10 @@ Up to four is a job in step, and the rest start. Otherwise the next wave is scal
 | 20 files | 1.71 | 1.87 |
 | 200 files | 14.383 | 14.383 |
 
-With `-whole`, 38,400 ranks on 9,600 nodes each chose one of 40,000 files. None failed: the launch took 45.6 s for storage's 41.0, and the slowest call 1.6 s.
+With `-whole`, 38,400 ranks on 9,600 nodes each chose one of 40,000 files. None failed: the launch took 45.6 s for storage's 41.0, and the slowest call 1.6 s. That was before the last change below.
 In step, 1, 20 and 200 files took 0.17, 0.23 and 1.27 s, against 0.04, 0.10 and 0.98. So **a short launch in step is slower, by up to 0.3 s**.
 
-On real processes, 1,920 readers on 8 nodes chose among 4,000 files at 200 operations a second. All had their file within 29 s, in three waves, and the slowest call took 14.2 s.
+On real processes, 1,920 readers on 8 nodes chose among 4,000 files at 200 operations a second. All had their file within 30 s, in four to six waves, and the slowest call took 8 to 11 s.
 With 1,600 readers among 200 files, the launch took 5.3, 5.7 and 5.3 s, against 5.1, 4.8 and 5.4 before, on a busy machine.
 
 ## Wrong guesses
@@ -44,6 +44,7 @@ With 1,600 readers among 200 files, the launch took 5.3, 5.7 and 5.3 s, against 
 - Scaling alone left a job in step with a third wave, which came 2 s late since the second wanted nothing. Hence the rule of four.
 - A remembered launch was to be told by its order, but it has a trace. It waited 2 s for nothing: 2.3 s in all, against 0.6 now.
 - The watch first ended after 200 ms of quiet, and the largest job in step then missed its test's 0.3 s. It is now 150 ms.
+- A wave first started when the one before had an eighth left. On real processes a call then took up to 23.9 s, probably as it asked for its file behind the next wave. Now at most four are left, and those do not end the next watch.
 
 ## Limits
 
