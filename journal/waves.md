@@ -22,9 +22,9 @@ Up to four is a job in step, and the rest start. Otherwise the next wave is scal
 
 | simulated: 960 ranks on 60 nodes, 1,000 files, 50 operations a second | launch | storage's time | slowest call |
 |---|---|---|---|
-| one file each | 41.8 s | 41.5 | 5.4 |
-| eight each | 64.4 | 64.1 | 6.5 |
-| ten in step, then one each | 41.4 | 40.7 | 4.5 |
+| one file each | 42.7 s | 42.1 | 5.4 |
+| eight each | 64.3 | 64.1 | 6.5 |
+| ten in step, then one each | 42.2 | 41.5 | 4.5 |
 
 | the same job, in step | together | in waves |
 |---|---|---|
