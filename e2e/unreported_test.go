@@ -103,6 +103,14 @@ paused; end_agent n2; resume; wait $!; sweep n2`)
 	}
 }
 
+func TestAHostThatIsUpWithoutItsCacheFailsAScriptThoughItsChosenNetworkIsDown(t *testing.T) {
+	c := inCentre(t, pausing+killingAgents+`echo n1 n2 n3 >hosts
+(on n1 as-user treecache run -q --interface fast0 --hosts hosts -- sh -c 'pause; ssh n3 cat {treecache}/shared/storage/env/data || echo missing' || echo $?) &
+paused; ip link set n3-fast0 nomaster; end_agent n3; resume; wait $!; sweep n3`)
+	assert.Equal(t, "missing\n1\n", c.stdout)
+	assert.Contains(t, c.stderr, "n3 was up without its cache")
+}
+
 func TestAHostThatCannotBeAskedAtTheEndFailsTheJobOnlyIfItWasUsed(t *testing.T) {
 	t.Parallel()
 	const read, cut = "cat $1/shared/storage/env/data", "net nomaster"

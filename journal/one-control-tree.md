@@ -29,6 +29,8 @@ On a simulated clock, with the real launcher's side and trees, and a dial that t
 | 9,600 | 257 | 5.0 s | 0 | 22 s, and 256 at a time |
 | 20,000 | 2,000 | 5.0 s | 0 | 82 s |
 
+Those times now hold only if all ranks are wrapped. For a script, to take the tree's word that a host is down [gave a wrong answer](bugs/walled-host-taken-for-down.md).
+
 In a question to 20,000 hosts the launcher makes 16 calls, and no host makes 500, also with a rack down or 3% faulty.
 
 On four real hosts in network namespaces, with an idle one cut off just before the command ended, the end took 6.8 s under Slurm and 4.8 s under ssh. At d0525c56 it took 25.2 and 22.1 s. Each is one run on a busy machine.

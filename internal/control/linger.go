@@ -33,7 +33,6 @@ const (
 type Watch struct {
 	// IsAttended reports whether the launcher is there again, and IsDismissed whether it has given its last orders.
 	IsAttended, IsDismissed func() bool
-	HasRanks                func() bool
 	// Grace is how long the host counts as busy after its last rank, which may have started one elsewhere.
 	Grace time.Duration
 }
@@ -49,7 +48,7 @@ func (t *Tree) Linger(ctx context.Context, w Watch) {
 		switch {
 		case w.IsAttended():
 			now, grace = attended, w.Grace
-		case w.HasRanks():
+		case t.HasRanks():
 			now, grace = busy, w.Grace
 		case grace > 0:
 			now, grace = busy, grace-lingerRound
@@ -103,7 +102,7 @@ func (l *lingering) isAstray(a Answer) bool { return a.Standing == attended && l
 
 // needy asks the hosts at places, and returns those that may need the others.
 func (l *lingering) needy(ctx context.Context, places []int) []int {
-	answers := l.gather(ctx, question{Places: places, Within: askTime})
+	answers := l.gather(ctx, question{Places: places, Within: askTime, Dismissed: l.IsDismissed()})
 	return slices.DeleteFunc(slices.Clone(places), func(place int) bool {
 		a := answers[place]
 		if a.Presence == Present {

@@ -42,6 +42,8 @@ type Tree struct {
 	// State returns this host's, in answer to a barrier. End carries out the launcher's last orders.
 	State func(barrier uint64) State
 	End   func(Ending)
+	// HasRanks reports whether any process here needs the cache.
+	HasRanks func() bool
 
 	// See Linger.
 	standing atomic.Int32
@@ -55,6 +57,8 @@ type question struct {
 	Barrier uint64
 	End     Ending
 	Within  time.Duration
+	// Dismissed says that the host which asks has had its last orders.
+	Dismissed bool
 }
 
 // An Answer is what a host has said, or else what has been found out about it.
@@ -103,6 +107,9 @@ func (t *Tree) gather(ctx context.Context, q question) map[int]Answer {
 	defer cancel()
 	if slices.Contains(q.Places, t.Own) {
 		own := Answer{Presence: Present, Standing: standing(t.standing.Load())}
+		if q.Dismissed && own.Standing == attended && t.HasRanks() { // it may have been cut off when those were given
+			own.Standing = busy
+		}
 		if q.Barrier > 0 {
 			own.State = t.State(q.Barrier)
 		}

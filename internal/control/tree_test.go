@@ -67,7 +67,7 @@ func newNetwork(hosts int, shows func(place int) Presence) *network {
 	n.calls, n.open, n.mostOpen = make([]int, hosts+1), make([]int, hosts+1), make([]int, hosts+1)
 	for own := range hosts + 1 {
 		n.trees = append(n.trees, &Tree{
-			Hosts: hosts, Own: own,
+			Hosts: hosts, Own: own, HasRanks: always(false),
 			Dial:  func(ctx context.Context, place int) (Conn, error) { return n.dial(ctx, own, place) },
 			State: func(barrier uint64) State { return State{Seq: uint64(own), Barrier: barrier} },
 			End: func(e Ending) {
@@ -264,11 +264,14 @@ func TestNoHostLeavesBeforeTheLastRankHasEnded(t *testing.T) {
 					}
 					return Present
 				})
+				for place := range hosts {
+					n.trees[place].HasRanks = func() bool { return isSaving(place, hasRanks) }
+				}
 				times := n.linger(t, left, func(place int) (Watch, bool) {
 					if isSaving(place, isAttended) || isSaving(place, isSilent) {
 						time.Sleep(time.Until(saved))
 					}
-					return Watch{IsAttended: always(false), IsDismissed: always(false), HasRanks: func() bool { return isSaving(place, hasRanks) }}, !left[place].Load()
+					return Watch{IsAttended: always(false), IsDismissed: always(false)}, !left[place].Load()
 				})
 				latest := saved.Add(time.Second)
 				if len(c.gone) > 0 || c.since == isSilent {
@@ -304,11 +307,22 @@ func TestHowLongHostsStayForOneThatNeverLingers(t *testing.T) {
 						return Present
 					})
 					began := time.Now()
-					n.trees[1-odd].Linger(t.Context(), Watch{always(false), always(true), always(false), grace})
+					n.trees[1-odd].Linger(t.Context(), Watch{always(false), always(true), grace})
 					assert.GreaterOrEqual(t, time.Since(began), c.want)
 					assert.LessOrEqual(t, time.Since(began), c.want+c.want/10+time.Second)
 				})
 			}
+		})
+	}
+}
+
+func TestHostsStayForTheRanksOfOneThatHasMissedItsLastOrders(t *testing.T) {
+	for _, astray := range lingerOrder(2) {
+		synctest.Test(t, func(t *testing.T) {
+			n, saved := newNetwork(2, func(int) Presence { return Present }), time.Now().Add(time.Minute)
+			n.trees[astray].HasRanks = func() bool { return time.Now().Before(saved) }
+			n.trees[1-astray].Linger(t.Context(), Watch{IsAttended: always(false), IsDismissed: always(true)})
+			assert.WithinRange(t, time.Now(), saved, saved.Add(time.Second))
 		})
 	}
 }
@@ -324,7 +338,7 @@ func TestThousandsOfHostsLeaveWithNoneCallingMany(t *testing.T) {
 			return Present
 		})
 		began := time.Now()
-		for _, when := range n.linger(t, left, func(int) (Watch, bool) { return Watch{always(false), always(true), always(false), lingerRound}, true }) {
+		for _, when := range n.linger(t, left, func(int) (Watch, bool) { return Watch{always(false), always(true), lingerRound}, true }) {
 			require.WithinRange(t, when, began, began.Add(time.Second))
 		}
 		for place := range hosts {

@@ -259,7 +259,6 @@ func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 		defer cancel()
 		<-a.launcher.Alone.Done()
 		w := control.Watch{IsAttended: a.launcher.IsAttended, IsDismissed: a.launcher.IsDismissed}
-		w.HasRanks = func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) }
 		if tree.Hosts > 1 {
 			w.Grace = lingerGrace
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/site/listener"
 )
@@ -37,7 +38,7 @@ func (a *agent) joinTree(r *relay.Relay, pass string, desc *description) (*contr
 	}
 	tree := &control.Tree{
 		Dial:  dialAgent(network, pass, func(place int) string { return desc.Relays[place] }),
-		Hosts: len(desc.Relays), Own: a.launcher.Place, State: a.launcher.StateAt, End: a.launcher.End,
+		Hosts: len(desc.Relays), Own: a.launcher.Place, State: a.launcher.StateAt, End: a.launcher.End, HasRanks: a.hasRanks,
 	}
 	r.Share(func(conn net.Conn) {
 		if c, err := network.Server(conn); err == nil {
@@ -46,6 +47,13 @@ func (a *agent) joinTree(r *relay.Relay, pass string, desc *description) (*contr
 	})
 	return tree, nil
 }
+
+func (a *agent) hasRanks() bool {
+	h := a.launcher.Nodes.Load()
+	return h != nil && (h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()))
+}
+
+func never() bool { return false }
 
 func (s *server) newTree() *control.Tree {
 	names := s.hosts.Names()
@@ -62,7 +70,7 @@ func (s *server) newTree() *control.Tree {
 		}
 		return c, nil
 	}
-	return &control.Tree{Dial: dial, Hosts: len(names), Own: slices.Index(names, s.job.Host)}
+	return &control.Tree{Dial: dial, Hosts: len(names), Own: slices.Index(names, s.job.Host), HasRanks: never}
 }
 
 // outlastRanks keeps this host's nodes, if it has any, until the job has ended on every host or the scheduler has killed its ranks.
@@ -71,7 +79,6 @@ func (s *server) outlastRanks(killWait time.Duration) {
 	if len(agentDirs()) > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), killWait)
 		defer cancel()
-		never := func() bool { return false }
-		s.tree.Linger(ctx, control.Watch{IsAttended: never, IsDismissed: never, HasRanks: never})
+		s.tree.Linger(ctx, control.Watch{IsAttended: never, IsDismissed: never})
 	}
 }

@@ -183,6 +183,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 | fixed | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
 | limit | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
+| fixed | [`walled-host-taken-for-down`](walled-host-taken-for-down.md) | A script exited 0 though a host was up without its cache, if only a shell could reach that host |
 | fixed | [`late-news-of-use-exits-0`](late-news-of-use-exits-0.md) | A job exited 0 though a worker had missed its input, if a mount process stalled or died just after another worker's read |
 | limit | [`check4-false-workers-fail-job`](check4-false-workers-fail-job.md) | A right job with no workers can be failed for an idle host that has no cache |
 | fixed | [`check4-status-timeout-fails-job`](check4-status-timeout-fails-job.md) | With one idle host cut off and another without its cache, a right job failed at random |
@@ -357,6 +358,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-log-blocks-handover`](review-log-blocks-handover.md) | A root whose mount hung never handed over, if its log was on that mount |
 | fixed | [`scale-silent-rack-stalls-root`](scale-silent-rack-stalls-root.md) | When a rack went silent, the root stopped fetching for seconds at a time |
 | fixed | [`scale-one-dead-node-third-pass`](scale-one-dead-node-third-pass.md) | One dead node made the third pass over a large input fail on every other node |
+| fixed | [`run-outwaits-down-hosts`](run-outwaits-down-hosts.md) | A run on a running cache had no verdict in time if a hundred hosts were down |
+| fixed | [`cut-at-cancel-ends-cache-under-rank`](cut-at-cancel-ends-cache-under-rank.md) | If a rank's host was cut off as its job was cancelled, the other hosts left under it when it came back |
 | fixed | [`scale-9600-silent-idle-hosts-fail-job`](scale-9600-silent-idle-hosts-fail-job.md) | 257 silent hosts failed a right job, though they had never had a rank |
 | fixed | [`late_hung_front`](late_hung_front.md) | A read that had waited 20 s when its front hung ended at 36 s |
 | fixed | [`one_flaky_node`](one_flaky_node.md) | One node of eight rebooted four times, and files gave `EIO` for good |

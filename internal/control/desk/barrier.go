@@ -140,17 +140,20 @@ func (d *Desk) askAfresh(silent []string, o control.Orders) {
 	j := d.jobAt(o.Barrier)
 	heads := append(namesWhere(j, isPresent), silent...)
 	answers := d.tree.Ask(d.placesOf(heads), d.placesOf(silent), o)
+	mindsGaps := j.MindsGaps()
 	var unsettled, missed []string
 	for _, name := range silent {
-		switch a := answers[d.places[name]]; {
-		case a.Presence == control.Present:
+		switch a := answers[d.places[name]]; a.Presence {
+		case control.Present:
 			d.Hear(name, a.State)
-		case a.Presence == control.Gone, a.Presence == control.Unknown: // a dead agent leaves its state in a file
+		case control.Gone, control.Unknown: // a dead agent leaves its state in a file
 			unsettled = append(unsettled, name)
-		case j.NeedsWordFrom(j.Hosts[d.places[name]]): // it is worth a longer try
-			missed = append(missed, name)
 		default:
 			d.found(name, a.Presence, o)
+			// A shell may come by another network, or through a firewall.
+			if mindsGaps || j.NeedsWordFrom(j.Hosts[d.places[name]]) {
+				missed = append(missed, name)
+			}
 		}
 	}
 	for batch := range slices.Chunk(append(unsettled, missed...), mostShells) {
@@ -159,9 +162,12 @@ func (d *Desk) askAfresh(silent []string, o control.Orders) {
 			shells.Go(func() { d.found(name, d.launch.AskByShell(name, o), o) })
 		}
 		shells.Wait()
+		if o.End == "" { // runs cannot wait for more
+			return
+		}
 		asked := d.jobAt(o.Barrier)
 		asked.Hosts = slices.DeleteFunc(asked.Hosts, func(h verdict.Host) bool { return !slices.Contains(batch, h.Name) })
-		if o.End != "" && asked.Judge() != nil { // the rest cannot save the job, and will end by themselves
+		if asked.Judge() != nil { // the rest cannot save the job, and will end by themselves
 			return
 		}
 	}

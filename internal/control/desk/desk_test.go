@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/runs"
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
 )
@@ -28,6 +29,8 @@ type fakeJob struct {
 	trees []*control.Tree
 	// noRoute says that the launcher cannot reach the hosts' ports.
 	noRoute bool
+	// walled, if not 0, is the place of a host that only a shell can reach.
+	walled int
 	// mayRunOn is what RanOtherSteps was given.
 	mayRunOn []string
 
@@ -151,6 +154,9 @@ func timeOut(op string) error {
 }
 
 func (f *fakeJob) dial(_ context.Context, place int) (control.Conn, error) {
+	if place > 0 && place == f.walled {
+		return nil, timeOut("dial")
+	}
 	switch shows, _ := f.shows(place); shows {
 	case control.Down:
 		return nil, timeOut("dial")
@@ -195,8 +201,13 @@ func TestSilentHostsThatNeverHadARankFailNoJobAndCostSeconds(t *testing.T) {
 					f.silence(11+place, control.Down)
 				}
 				require.NoError(t, f.stop(), "%+v", size)
-				assert.Less(t, time.Since(began), 6*time.Second, "%+v", size)
-				assert.Zero(t, f.shells, "%+v", size)
+				shells := 0
+				if !wraps { // see TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt
+					shells = size.silent
+				}
+				batches := time.Duration((shells + mostShells - 1) / mostShells)
+				assert.Less(t, time.Since(began), 6*time.Second+batches*answerTime, "%+v", size)
+				assert.Equal(t, shells, f.shells, "%+v", size)
 				t.Logf("%+v: %v", size, time.Since(began))
 			})
 		}
@@ -223,6 +234,34 @@ func TestOfManySilentHostsOnlyOneThatIsUpFailsAScript(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt(t *testing.T) {
+	const hosts = 3 * mostShells
+	for _, down := range []int{0, hosts - 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startJob(t, hosts, false)
+			f.walled = hosts - 1
+			for place := range down {
+				f.silence(1+place, control.Down)
+			}
+			f.silence(f.walled, control.Gone)
+			assert.ErrorContains(t, f.stop(), "n95 was up without its cache", "%d are down", down)
+		})
+	}
+}
+
+func TestARunHasItsVerdictInTimeHoweverManyHostsAreDown(t *testing.T) {
+	const hosts = 300
+	synctest.Test(t, func(t *testing.T) {
+		f, began := startJob(t, hosts, false), time.Now()
+		for place := hosts / 2; place < hosts; place++ {
+			f.update(place, func(s *control.State) { s.Used = true })
+			f.silence(place, control.Down)
+		}
+		f.checkUpTo(2) // as many as a run on another host waits for
+		assert.Less(t, time.Since(began), runs.Patience)
+	})
 }
 
 func TestAnErrorBehindASilentStreamFailsTheJob(t *testing.T) {

@@ -156,5 +156,8 @@ func (j Job) missedFiles(gap string) error {
 	return fmt.Errorf(Failed+"%s, so a command that used %q there may have taken its files for missing", gap, j.Prefix)
 }
 
+// MindsGaps reports whether the job would fail for any host that is up without its cache.
+func (j Job) MindsGaps() bool { return !j.OnlyWrapped() && (!j.OnSite || j.Covers) }
+
 // NeedsWordFrom reports whether the job may fail for h's silence alone.
 func (j Job) NeedsWordFrom(h Host) bool { return h.Occupied || h.Used && (!j.Wraps || !h.HadRanks) }
