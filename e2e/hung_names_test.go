@@ -43,7 +43,7 @@ func TestHealthyFilesComeWhileManyReadsThatRanksWaitForHang(t *testing.T) {
 }
 
 // The names come from a manifest. The files are three times the job's caches.
-func TestInAHugeDirectoryAStatTakesNoContentAndAListingAnswersMisses(t *testing.T) {
+func TestInAHugeDirectoryAStatTakesNoContentAndNoListingAnswersMisses(t *testing.T) {
 	ownCores(t, 4)
 	const nodes, files, size, names = 4, 800, 256 << 10, 6000
 	disk := t.TempDir()
@@ -75,6 +75,6 @@ func TestInAHugeDirectoryAStatTakesNoContentAndAListingAnswersMisses(t *testing.
 	for node := range 2 { // the second has not listed it
 		_, err := os.Stat(fmt.Sprint(c.prefix(node), top, "/train/absent", node))
 		require.ErrorIs(t, err, os.ErrNotExist)
-		assert.NotContains(t, server.Counts().Missing, fmt.Sprint("train/absent", node))
+		assert.Contains(t, server.Counts().Missing, fmt.Sprint("train/absent", node), "storage may have names that it does not list")
 	}
 }

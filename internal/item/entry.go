@@ -57,12 +57,7 @@ type Entry struct {
 	// ByName says that a directory's listing is too large or incomplete to
 	// answer lookups, so each name is asked for alone.
 	ByName bool
-	// Huge says that it is only too large. Its pages answer lookups once they are at hand.
-	Huge bool
 }
-
-// ListsAll reports whether a directory has no name that its listing lacks.
-func (e Entry) ListsAll() bool { return !e.ByName || e.Huge }
 
 // IsDir reports whether e is a directory.
 func (e Entry) IsDir() bool { return e.Mode&syscall.S_IFMT == syscall.S_IFDIR }
@@ -92,7 +87,7 @@ func (e Entry) Append(w wire.Writer) wire.Writer {
 	return w.Uint(e.Volume).Uint(e.Ino).Int(e.Size).Int(e.Blocks).
 		Uint(uint64(e.Mode)).Uint(uint64(e.Nlink)).Uint(uint64(e.UID)).Uint(uint64(e.GID)).Uint(uint64(e.Rdev)).
 		Int(e.Mtime.Sec).Uint(uint64(e.Mtime.Nsec)).Int(e.Ctime.Sec).Uint(uint64(e.Ctime.Nsec)).
-		Uint(uint64(e.Granted)).Uint(uint64(e.Withheld)).Bool(e.Copied).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName).Bool(e.Huge)
+		Uint(uint64(e.Granted)).Uint(uint64(e.Withheld)).Bool(e.Copied).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
 }
 
 // Entry decodes the answer to a KindEntry key, or returns its refusal.
@@ -107,7 +102,7 @@ func (a Answer) Entry() (Entry, error) {
 		Mode: u32(), Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(),
 		Mtime: Timestamp{r.Int(), u32()}, Ctime: Timestamp{r.Int(), u32()},
 		Granted: uint8(r.Below(8)), Withheld: uint8(r.Below(8)),
-		Copied: r.Bool(), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(), Huge: r.Bool(),
+		Copied: r.Bool(), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
 	}
 	return e, r.Close()
 }

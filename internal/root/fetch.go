@@ -43,8 +43,9 @@ type fetch struct {
 	// against its directory's, and anything else against that of its own path.
 	basePath string // "" for the entry of "/"
 	base     item.Entry
-	// row is an entry's row in its directory's listing, if there is one.
-	row *item.Name
+	// parent is an entry's directory, and row its row in the listing, if there is one.
+	parent *directory
+	row    *item.Name
 	// These are as in storage.EntryRequest.
 	unlisted bool
 	twin     string
@@ -205,6 +206,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 
 // deliver checks storage's answer against what the job has had, and caches it.
 func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
+	if answer.Errno == syscall.ESTALE && r.isRuledOut(f) {
+		answer = item.ErrMissing.Answer()
+	}
 	if answer, err = r.sameAsFirst(f, answer); err != nil {
 		return err
 	}
@@ -288,12 +292,15 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 	if err != nil {
 		return err
 	}
-	f.base = parent.entry
+	f.base, f.parent = parent.entry, parent
 	if !f.base.IsDir() {
 		return &item.Refusal{Errno: syscall.ENOTDIR}
 	}
 	name := path.Base(f.key.Path)
-	names, known := r.namesFor(f.basePath, parent, name)
+	names, known, err := r.awaitNames(ctx, f.basePath, parent, name)
+	if err != nil {
+		return err
+	}
 	switch row, found := names.Find(name); {
 	case found:
 		f.row = &row

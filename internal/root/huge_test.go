@@ -2,8 +2,13 @@ package root
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,7 +26,10 @@ type withHugeSub struct {
 func (s withHugeSub) Entry(ctx context.Context, req storage.EntryRequest, buf []byte) (answer, error) {
 	*s.latest = req
 	if req.Path == "/d/sub" {
-		return answer{Meta: item.Entry{Mode: syscall.S_IFDIR, ByName: true, Huge: true}.Append(nil)}, nil
+		return answer{Meta: item.Entry{Mode: syscall.S_IFDIR, ByName: true, Size: 1 << 30}.Append(nil)}, nil
+	}
+	if refusal, ok := errors.AsType[*item.Refusal](s.fault); ok {
+		return refusal.Answer(), nil
 	}
 	return s.fake.Entry(ctx, req, buf)
 }
@@ -33,7 +41,7 @@ func (s withHugeSub) ListingInRuns(ctx context.Context, dir string, e item.Entry
 	return s.fake.ListingInRuns(ctx, dir, e, runs)
 }
 
-func TestAHugeDirectorysPublishedListingAnswersLookups(t *testing.T) {
+func TestAHugeDirectorysPublishedListingGivesRowsAndHidesNoName(t *testing.T) {
 	withRoot(t, nil, func(f *fake) {
 		var latest storage.EntryRequest
 		f.root.Storage = withHugeSub{f, &latest}
@@ -43,13 +51,63 @@ func TestAHugeDirectorysPublishedListingAnswersLookups(t *testing.T) {
 		require.NoError(f, f.demand(item.ListingOf("/d/sub", 0)))
 		require.NoError(f, f.demand(item.EntryOf("/d/sub/small")))
 		assert.Equal(f, &item.Name{Name: "small", Ino: 7, Type: syscall.DT_REG}, latest.Listed)
-		require.NoError(f, f.demand(item.EntryOf("/d/sub/SMALL")))
-		assert.Equal(f, "small", latest.Twin)
 
-		require.NoError(f, f.demand(item.EntryOf("/d/sub/other")))
-		got, _ := f.Read(item.EntryOf("/d/sub/other"))
-		assert.Equal(f, syscall.ENOENT, got.Errno)
-		assert.Equal(f, "/d/sub/SMALL", latest.Path, "storage was not asked")
+		require.NoError(f, f.demand(item.EntryOf("/d/sub/hidden")))
+		assert.Equal(f, "/d/sub/hidden", latest.Path, "storage may have a name that it does not list")
+
+		f.fault = &item.Refusal{Errno: syscall.ESTALE}
+		for name, want := range map[string]syscall.Errno{"/d/sub/new": syscall.ENOENT, "/d/sub/SMALL": syscall.ESTALE} {
+			require.NoError(f, f.demand(item.EntryOf(name)))
+			got, _ := f.Read(item.EntryOf(name))
+			assert.Equal(f, want, got.Errno, "the directory has changed")
+		}
+	})
+}
+
+// withLateSub is the fake's storage, on which "/d/sub" gives one name, and the others once rest is closed.
+type withLateSub struct {
+	*fake
+	names   item.Dirents
+	rest    chan struct{}
+	rowless *atomic.Int32
+}
+
+func (s withLateSub) Entry(ctx context.Context, req storage.EntryRequest, buf []byte) (answer, error) {
+	if req.Path == "/d/sub" {
+		return answer{Meta: item.Entry{Mode: syscall.S_IFDIR}.Append(nil)}, nil
+	}
+	if req.Listed == nil {
+		s.rowless.Add(1)
+	}
+	return s.fake.Entry(ctx, req, buf)
+}
+
+func (s withLateSub) ListingInRuns(_ context.Context, _ string, _ item.Entry, runs storage.Runs) (item.Dirents, error) {
+	err := runs.Emit(s.names[:1], storage.Bookmark{})
+	<-s.rest
+	return s.names[1:], err
+}
+
+func TestOnlyAFewLookupsPassAListingThatIsLate(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		s := withLateSub{fake: f, rest: make(chan struct{}), rowless: new(atomic.Int32)}
+		for i := range 100 {
+			s.names = append(s.names, item.Name{Name: fmt.Sprint(i), Ino: 7, Type: syscall.DT_REG})
+		}
+		f.root.Storage = s
+		var readers sync.WaitGroup
+		readers.Go(func() { assert.NoError(f, f.root.Fetch(f.Context(), item.ListingOf("/d/sub", 0), item.Demand)) })
+		time.Sleep(time.Minute)
+		for _, n := range s.names {
+			readers.Go(func() { assert.NoError(f, f.demand(item.EntryOf("/d/sub/"+n.Name))) })
+		}
+		time.Sleep(time.Minute)
+		assert.True(f, f.Has(item.EntryOf("/d/sub/0")), "its row has come")
+		close(s.rest)
+		readers.Wait()
+
+		require.NoError(f, f.demand(item.EntryOf("/d/sub/absent")))
+		assert.EqualValues(f, 8, s.rowless.Load())
 	})
 }
 

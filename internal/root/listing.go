@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"sync/atomic"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
@@ -36,6 +38,7 @@ func (r *Root) fetchPage(ctx context.Context, f *fetch) error {
 		return fmt.Errorf("the snapshot has no such item as %v", page)
 	}
 	f.seen = r.Ledger.Fetches(r.id(f.key))
+	defer r.endLateRun(page.Path)
 	return r.fromStorage(ctx, f)
 }
 
@@ -57,16 +60,14 @@ func (r *Root) published(dir string, pages []item.Page) ([]item.Page, error) {
 
 func isWhole(pages []item.Page) bool { return len(pages) > 0 && pages[len(pages)-1].Last }
 
-// namesFor returns names of dir, which is d, that show whether it has name in any case. No lookup
-// waits for a huge directory's listing, so known is false unless the pages that are published settle it.
+// namesFor returns names of dir, which is d, that show whether it has name in any case. They settle its absence
+// only if known is set. A huge directory's never do, since storage may have names that it does not list.
 func (r *Root) namesFor(dir string, d *directory, name string) (names item.Listing, known bool) {
-	if d.listed || !d.entry.ListsAll() {
-		return d.names, d.listed
+	if d.listed {
+		return d.names, true
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.pages, _ = r.published(dir, d.pages) // those before a refusal still hold
-	for _, page := range d.pages {
+	pages := r.pagesOf(dir, d)
+	for _, page := range pages {
 		if _, found := page.Names.Index(name); found {
 			return page.Names, true
 		}
@@ -74,7 +75,63 @@ func (r *Root) namesFor(dir string, d *directory, name string) (names item.Listi
 			names = page.Names
 		}
 	}
-	return names, isWhole(d.pages)
+	return names, !d.entry.ByName && isWhole(pages) && !hasManyNames(pages)
+}
+
+// pagesOf returns what is published of the listing of dir, which is d.
+func (r *Root) pagesOf(dir string, d *directory) []item.Page {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.pages, _ = r.published(dir, d.pages) // those before a refusal still hold
+	return d.pages
+}
+
+func hasManyNames(pages []item.Page) bool {
+	count := 0
+	for _, page := range pages {
+		count += len(page.Names)
+	}
+	return count >= storage.ManyNames
+}
+
+// isRuledOut reports whether f is for a name that the published listing of its huge directory lacks.
+// That settles a lookup which a change of the directory has left unvalidated.
+func (r *Root) isRuledOut(f *fetch) bool {
+	if f.parent == nil || !storage.IsHuge(f.base) {
+		return false
+	}
+	pages := r.pagesOf(f.basePath, f.parent)
+	return isWhole(pages) && !slices.ContainsFunc(pages, func(p item.Page) bool { return !p.Names.RulesOut(path.Base(f.key.Path)) })
+}
+
+// A lateRun is the next names of a listing that has been marked as huge only because it is slow.
+type lateRun struct {
+	published event
+	// lookups counts those that have found no row meanwhile.
+	lookups atomic.Int32
+}
+
+// awaitNames is namesFor, but of the lookups that a late listing has no row for, it lets only a few pass each run.
+// Storage takes those one at a time, and holds up the listing for each. A crowd is served sooner by the listing.
+func (r *Root) awaitNames(ctx context.Context, dir string, d *directory, name string) (item.Listing, bool, error) {
+	const mayPass = 8
+	for {
+		next, isLate := r.lateRuns.Load(dir)
+		names, known := r.namesFor(dir, d, name)
+		if known || !isLate || next.(*lateRun).lookups.Add(1) <= mayPass {
+			return names, known, nil
+		}
+		if err := r.await(ctx, &next.(*lateRun).published); err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// endLateRun wakes the lookups that wait for names of dir.
+func (r *Root) endLateRun(dir string) {
+	if run, ok := r.lateRuns.LoadAndDelete(dir); ok {
+		run.(*lateRun).published.fire(nil)
+	}
 }
 
 // bookmarkOf is the note of how far the published pages of dir reach.
@@ -111,6 +168,11 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 		}
 		if run = unseen(run); len(run) > 0 {
 			pages = append(pages, run.Pages(false)...)
+		}
+		if f.base.ByName || hasManyNames(earlier) {
+			defer r.endLateRun(f.key.Path)
+		} else if ending, ok := r.lateRuns.Swap(f.key.Path, new(lateRun)); ok {
+			defer ending.(*lateRun).published.fire(nil)
 		}
 		failed = r.publishPages(f, pages)
 		if failed == nil {

@@ -179,6 +179,8 @@ type Root struct {
 	delegations delegations
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
+	// lateRuns holds a *lateRun for each directory that has one.
+	lateRuns sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
 	// meanRoom is the size of a node's cache: this one's, until a survey has told the mean.

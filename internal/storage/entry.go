@@ -294,8 +294,7 @@ func (q *entryCall) validate(h *handle) (item.Entry, error) {
 	case e.IsDir() && !q.old(h.mount, e.Ctime) && !q.user.may(e, unix.R_OK):
 		e.ByName, e.Granted, e.Withheld = true, unix.R_OK|unix.X_OK, 0 // so a listing is asked for, and refused as changed
 	case e.IsDir():
-		e.Huge = IsHuge(e)
-		e.ByName = e.Huge || !q.user.may(e, unix.R_OK)
+		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
 	case e.IsSymlink():
 		e = q.withTarget(e, h.mount)
 	case inline && e.Size <= item.ChunkSize:

@@ -132,7 +132,7 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	all.spent = p.reader.tally.close(all.pins)
 	for _, name := range unlisted {
 		if dir := all.pins[path.Dir(name)]; dir.listed && dir.names.RulesOut(path.Base(name)) { // so it was not merely new
-			dir.entry.ByName, dir.entry.Huge = true, false
+			dir.entry.ByName = true
 			all.pins[path.Dir(name)] = dir
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"syscall"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -81,19 +82,18 @@ func (l *listings) get(ctx context.Context, p part) (item.Page, error) {
 	}
 }
 
-// find returns name's row in what is decoded of dir's listing, or else whether that rules it out.
-func (l *listings) find(dir *liveNode, name string) (row item.Name, found, missing bool) {
+// mayBeFile reports whether the decoded listings have a name in dir, as a regular file or with no type.
+// If they do not have it, it returns otherwise.
+func (l *listings) mayBeFile(dir *liveNode, name string, otherwise bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	missing = dir.entry.ListsAll()
 	for p := (part{dir, modestPages}); ; p.page++ {
 		page, decoded := l.recent.Peek(p)
-		if row, found = page.Names.Find(name); found || !decoded && p.page > allPages {
-			return row, found, false
+		if row, found := page.Names.Find(name); found {
+			return row.Type == syscall.DT_REG || row.Type == syscall.DT_UNKNOWN
 		}
-		missing = missing && page.Names.RulesOut(name)
-		if page.Last {
-			return row, false, missing
+		if !decoded && p.page > allPages {
+			return otherwise
 		}
 	}
 }

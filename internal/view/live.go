@@ -51,7 +51,7 @@ type liveNode struct {
 	parent *liveNode // nil at the root
 	name   string
 	entry  item.Entry
-	// unlisted is set once a directory's listing has been refused, if only for being huge.
+	// unlisted is set once a directory's listing has been refused.
 	unlisted atomic.Bool
 	// streamed marks a file that Streamed returned, and statOnly one whose entry is from a KindStat item.
 	streamed, statOnly bool
@@ -91,15 +91,12 @@ func (n *liveNode) Lookup(ctx context.Context, name string) (Node, error) {
 // not there, and nil if the name has to be asked for.
 func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 	if n.unlisted.Load() {
-		if _, _, missing := n.tree.listings.find(n, name); missing {
-			return item.ErrMissing
-		}
 		return nil
 	}
 	listing, err := n.modestList(ctx)
 	if item.IsRefusal(err) {
 		n.unlisted.Store(true)
-		return n.ruleOut(ctx, name)
+		return nil
 	}
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -41,29 +40,6 @@ func TestNamesAreAskedForAloneWithoutAUsableListing(t *testing.T) {
 		_, err = n.Lookup(t.Context(), "b")
 		require.ErrorIs(t, err, syscall.ENOENT)
 		assert.Equal(t, append(first, item.EntryOf(dir+"/a"), item.EntryOf(dir+"/b")), f.asked)
-	}
-}
-
-func TestAHugeDirectorysListingRulesNamesOutOnceItIsWholeUnlessItHidesSome(t *testing.T) {
-	for _, onlyHuge := range []bool{true, false} {
-		f := newFake().put("/huge", item.Entry{Mode: syscall.S_IFDIR, ByName: true, Huge: onlyHuge})
-		for i := range 700 {
-			f.file(fmt.Sprintf("/huge/n%04000d", i), nil)
-		}
-		dir := f.open(t, "/huge")
-		isAskedFor := func(name string) bool {
-			_, err := dir.Lookup(t.Context(), name)
-			require.ErrorIs(t, err, syscall.ENOENT)
-			return slices.Contains(f.asked, item.EntryOf("/huge/"+name))
-		}
-		for from := 0; from < 700; {
-			assert.True(t, isAskedFor(fmt.Sprint("absent", from)))
-			names, err := ReadDir(t.Context(), dir, from)
-			require.NoError(t, err)
-			from += len(names)
-		}
-		assert.Equal(t, !onlyHuge, isAskedFor("absent"))
-		assert.True(t, isAskedFor(fmt.Sprintf("N%04000d", 7)), "storage may ignore case")
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -45,7 +44,7 @@ var ErrLate = errors.New("the item is late")
 // getEntry sets n's attributes.
 func (n *liveNode) getEntry(ctx context.Context) (err error) {
 	t := n.tree
-	if t.unread.tooMuch() && n.mayBeFile(n.parent.entry.ListsAll()) {
+	if t.unread.tooMuch() && t.listings.mayBeFile(n.parent, n.name, true) {
 		// Names in a directory are validated against its entry, so no stat can stand for that.
 		if n.entry, err = n.stat(ctx); err != nil || !n.entry.IsDir() {
 			n.statOnly = true
@@ -61,15 +60,6 @@ func (n *liveNode) getEntry(ctx context.Context) (err error) {
 	return err
 }
 
-// mayBeFile reports whether n is listed as a regular file or with no type. If no decoded listing has it, it returns otherwise.
-func (n *liveNode) mayBeFile(otherwise bool) bool {
-	row, found, _ := n.tree.listings.find(n.parent, n.name)
-	if !found {
-		return otherwise
-	}
-	return row.Type == syscall.DT_REG || row.Type == syscall.DT_UNKNOWN
-}
-
 func (n *liveNode) stat(ctx context.Context) (item.Entry, error) {
 	answer, err := n.tree.items.Whole(ctx, item.StatOf(n.path()))
 	if err != nil {
@@ -83,7 +73,7 @@ func (n *liveNode) awaitEntryOrStat(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var alone item.Entry
 	var asking sync.WaitGroup
-	if n.mayBeFile(false) {
+	if n.tree.listings.mayBeFile(n.parent, n.name, false) {
 		asking.Go(func() {
 			if alone, _ = n.stat(ctx); alone.IsFile() { // or else the entry says what is wrong
 				cancel()

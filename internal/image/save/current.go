@@ -92,8 +92,8 @@ func (old *previous) restat(ctx context.Context, src *source, n *node) error {
 // holds reports whether n's previous record has all of its attributes, and is sure to have its content.
 func (old *previous) holds(n *node, readers audience) bool {
 	was, now := old.Manifest().Record(n.previous), n.Entry
-	now.Copied, now.ByName, now.Huge, now.Withheld = false, false, false, 0 // which no record has
-	if n.parent == nil {                                                    // whose times move when storage's clock is read in it
+	now.Copied, now.ByName, now.Withheld = false, false, 0 // which no record has
+	if n.parent == nil {                                   // whose times move when storage's clock is read in it
 		now.Mtime, now.Ctime = was.Entry.Mtime, was.Entry.Ctime
 	}
 	if readers.Mode != 0 {
