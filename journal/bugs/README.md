@@ -844,7 +844,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
 | fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
 | fixed | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
-| fixed | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
+| fixed | [`listed-huge-directory-hides-name`](listed-huge-directory-hides-name.md) | Once a huge directory had been listed, a name that storage has and does not list was "not found" |
+| fixed | [`crowd-passes-late-listing`](crowd-passes-late-listing.md) | 800 readers of a directory whose listing takes 17 to 24 s got `EIO` |
+| limit | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
 | fixed | [`core-long-name-is-skipped`](core-long-name-is-skipped.md) | A file whose name had over 255 bytes was listed but silently skipped |
 | fixed | [`core-manifest-check-spends-fetches`](core-manifest-check-spends-fetches.md) | In a huge directory that ranks do not list, `stat` on four nodes uses up the input's fetches, and its first read fails |
 | open | [`core-new-root-with-other-mounts-fails`](core-new-root-with-other-mounts-fails.md) | A new root node that mounts storage at another level gives EIO for unchanged files on healthy nodes |

@@ -12,8 +12,7 @@ Case: `core-lookup-waits-for-long-listing`. Group: `later`. Status: fixed.
 **Fix.** A listing of over 4,096 names counts as huge once it has taken two thirds of a request's patience, about 17 s. Its names so far are published with the mark, so that most lookups find their rows.
 A shorter listing that is so late has met an outage, and stays whole.
 
-**Cost.** Such a directory is listed in storage's order. And hundreds of readers at once can now get `EIO` where the listing would just have ended in time:
-with 50,000 names 50 ms away, 800 readers took 21.4 s at d0525c56, and now 139 of a node's 400 fail, in one run. That is [the limit of forced lookups](core-huge-directory-one-lookup-at-a-time.md).
-With the mark published before the names, 303 failed. A mark after a few seconds, which was the first idea, would bring that limit to far more directories.
+**Cost.** Such a directory is listed in storage's order. Only [eight lookups with no row pass each run](crowd-passes-late-listing.md) of its listing, so more than that at once can still get `EIO`, as they did before.
+When all could pass, 139 of a node's 400 readers failed. With the mark published before the names, 303 failed. A mark after a few seconds, which was the first idea, would bring [the limit of forced lookups](core-huge-directory-one-lookup-at-a-time.md) to far more directories.
 
 **Tests.** The script was right in 6 of 6 runs. `TestOnlyALongListingThatIsSlowInComingCountsAsHuge` fails without the fix.

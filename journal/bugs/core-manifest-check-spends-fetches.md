@@ -12,4 +12,4 @@ Case: `core-manifest-check-spends-fetches`. Group: `later`. Status: fixed.
 **Fix.** A node that has been given too much unread content asks for attributes alone also where no listing gives the name's type. Such a stat may be a miss, so it takes a grant, which is given back if the name exists.
 A miss that a stat has found answers the entry too.
 
-**Tests.** The script was right in 5 of 5 runs. `TestInAHugeDirectoryAStatTakesNoContentAndAListingAnswersMisses` fails without the fix.
+**Tests.** The script was right in 5 of 5 runs. `TestInAHugeDirectoryAStatTakesNoContentAndNoListingAnswersMisses` fails without the fix.
