@@ -165,7 +165,7 @@ func (p *Plan) found(ctx context.Context, f *file) {
 	defer p.mu.Unlock()
 	if m, reads := d.markOf(names, f.name), d.habits.readsOf(f); *m&found == 0 {
 		if *m |= found; f.filled == nil {
-			*reads = max(*reads-1, -2)
+			*reads = max(*reads-1, neverRead)
 		}
 	}
 	if d.size = f.Entry().Size; d.marks != nil && names != nil {
@@ -276,7 +276,7 @@ func (p *Plan) admit(ctx context.Context, f *file) (l load, ok bool) {
 		*m, s.putOff = *m|putOff, append(s.putOff, name{d, f.name})
 		return l, false
 	}
-	ok = *h.readsOf(f) > 0 && h.unused+size <= room && (d.software || size < longFile)
+	ok = h.expectsRead(f) && h.unused+size <= room && (d.software || size < longFile)
 	if *m&(used|loaded) != 0 || !ok && !f.Entry().Inline {
 		return l, false
 	}

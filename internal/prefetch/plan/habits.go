@@ -14,6 +14,8 @@ const (
 	usualDir = 16
 	// away is the fewest uses elsewhere by which ranks have left a directory.
 	away = 16
+	// neverRead is the least of habits.reads: ranks have looked files up, and left them unread.
+	neverRead = -2
 	// manyDirs is more than it takes to reach a program's first files.
 	manyDirs = 16
 	// In a shuffled order ranks wait for each file, and not each directory, so they earn more slowly.
@@ -59,6 +61,15 @@ func (h *habits) readsOf(f *file) *int {
 		return &h.reads[1]
 	}
 	return &h.reads[0]
+}
+
+// expectsRead reports whether ranks are likely to read f once they have looked it up.
+func (h *habits) expectsRead(f *file) bool {
+	if reads := *h.readsOf(f); reads > 0 || reads == neverRead {
+		return reads > 0
+	}
+	// A snapshot's sweep gets to large files long before ranks have read one, so the small ones stand in.
+	return f.dir.saved && h.wholesale() && h.reads[0] > 0
 }
 
 // noteUse notes ranks' first use of one of d's files, whose mark is m. The caller holds plan.mu.

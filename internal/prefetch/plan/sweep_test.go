@@ -191,3 +191,19 @@ func TestOneLargeDirectoryThatIsUsedWholeCountsAsSeveral(t *testing.T) {
 		})
 	}
 }
+
+func TestASnapshotsFirstLargeFileIsSweptUnlessRanksHaveLeftOthersUnread(t *testing.T) {
+	for unread, want := range []bool{true, true, false} {
+		inWorld(t, func(w *world) {
+			dirs, others := w.tree(100), w.files("/sw/large", unread, 3*item.ChunkSize)
+			large := dirs[60][0]
+			w.put(large, item.Entry{Mode: syscall.S_IFREG, Size: 3 * item.ChunkSize})
+			w.start(job.Spec{SavedDirs: []string{"/sw"}})
+			for _, p := range others {
+				w.stat(p)
+			}
+			w.read(slices.Concat(dirs[:20]...)...)
+			assert.Equal(t, want, w.isStored(large), "%d were left unread", unread)
+		})
+	}
+}
