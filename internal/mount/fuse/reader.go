@@ -19,8 +19,6 @@ type reader struct {
 	number   int
 	inbox    []byte
 	follower cores.Follower
-	// afterIoctl says that Python has just opened a file, and so will soon open another.
-	afterIoctl bool
 	// joined says that a further reader is at work, or never can be.
 	joined atomic.Bool
 	// holding is the ID of the request that it has taken, or 0. So is answering, while that request may have it relieved.
@@ -50,10 +48,6 @@ func (s *server) place(rd *reader, seat *cores.Seat) bool {
 		return false
 	case len(warmers) > 1, rd.follower.Warming():
 		seat.Take(warmers[rd.number])
-	case rd.afterIoctl && rd.follower.MayPoll:
-		seat.Leave()
-		for began := time.Now(); !queued(s.fd) && time.Since(began) < time.Millisecond; {
-		}
 	default:
 		rd.follower.Await(seat, func() bool { return queued(s.fd) })
 	}
@@ -84,7 +78,6 @@ func (s *server) read(rd *reader) {
 		byWarmer := s.fs.IsWarmer(h.Pid)
 		rd.holding.Store(h.Unique)
 		s.taken.Add(1)
-		rd.afterIoctl = h.Opcode == opIoctl
 		s.fs.Clock.Touch()
 		s.fs.Counters.requests.Add(1)
 		if byWarmer {
