@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"syscall"
 
@@ -15,6 +14,9 @@ import (
 // MaxNames bounds the decoded listings, at about 60 bytes a name. It is enough
 // for a training set of a million files that is opened in shuffled order.
 const MaxNames = 1 << 21
+
+// mostParts bounds their number. Each keeps its directory's node, and so costs some 400 bytes however few its names are.
+const mostParts = 1 << 15
 
 // A part is one page of a directory's listing, or all of it.
 type part struct {
@@ -46,7 +48,7 @@ type load struct {
 
 func newListings(items Items, limit int) *listings {
 	l := &listings{items: items, limit: limit, loading: map[load]chan struct{}{}}
-	l.recent, _ = simplelru.NewLRU(math.MaxInt, // fails only for a size below 1
+	l.recent, _ = simplelru.NewLRU(mostParts, // fails only for a size below 1
 		func(_ part, evicted item.Page) { l.weight -= weigh(evicted) })
 	return l
 }

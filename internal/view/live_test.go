@@ -67,6 +67,17 @@ func TestDecodedListingsStayWithinTheirLimit(t *testing.T) {
 	assert.Equal(t, l.limit, l.weight)
 }
 
+func TestShortListingsAreBoundedByTheirNumber(t *testing.T) {
+	f := newFake().file("/a/1", nil)
+	l, dir := newListings(f, MaxNames), f.open(t, "/a").(*liveNode)
+	for range mostParts + 10 {
+		_, err := l.get(t.Context(), part{&liveNode{parent: dir.parent, name: dir.name}, allPages})
+		require.NoError(t, err)
+	}
+	assert.Equal(t, mostParts, l.recent.Len())
+	assert.Equal(t, mostParts*weigh(item.Page{Names: make(item.Listing, 1)}), l.weight)
+}
+
 func TestAHugeDirectoryIsReadAsItsPagesArrive(t *testing.T) {
 	f := newFake().put("/huge", item.Entry{Mode: syscall.S_IFDIR, ByName: true})
 	var want, got []string

@@ -33,6 +33,9 @@ import (
 // workers is how many guesses wait for their items at a time.
 const workers = 32
 
+// mostInputDirs is how many directories of input a plan keeps, at about 1 kB each. A data set may have one for each sample.
+const mostInputDirs = 1 << 15
+
 // Config is what a plan is made from.
 type Config struct {
 	Spec *job.Spec
@@ -71,8 +74,10 @@ type Plan struct {
 	imports      *imports.Follower
 	pipes        [item.Urgencies]pipe
 	replay       atomic.Pointer[replay]
-	// dirs holds the *directory of each path that has been found to be one.
+	// dirs holds the *directory of each path that has been found to be one, unless that is transient.
 	dirs sync.Map
+	// inputRoom is how many more directories of input it may take.
+	inputRoom atomic.Int64
 	// sought holds the names of libraries, each of which the loader too loads once.
 	sought sync.Map
 
@@ -88,6 +93,7 @@ func New(ctx context.Context, tree view.Node, c Config) *Plan {
 	for i := range p.pipes {
 		p.pipes[i] = newPipe(c.Budget, c.Fillers)
 	}
+	p.inputRoom.Store(mostInputDirs)
 	p.top = &directory{Node: tree, plan: p, path: "/", habits: new(habits)}
 	p.imports = imports.NewFollower(importTree{p}, p.code)
 	return p
@@ -107,7 +113,7 @@ func byRank(ctx context.Context) bool {
 	return item.UrgencyOf(ctx) == item.Demand && ctx.Value(view.WarmerKey{}) != true
 }
 
-// A directory tells the plan what ranks do in it. There is one for each path.
+// A directory tells the plan what ranks do in it. There is one for each path, unless it is transient.
 type directory struct {
 	view.Node
 	plan   *Plan
@@ -117,6 +123,8 @@ type directory struct {
 	habits *habits
 	// software says that it holds software, saved that a saved snapshot has it, and traced that traces do.
 	software, saved, traced bool
+	// transient says that the plan had no room for it. It then lasts only while the kernel holds it, and no sweep starts from it.
+	transient bool
 	// environment stands for it as the parent of its children, once its names have shown that it holds software which the job has not named.
 	environment atomic.Pointer[directory]
 	// entered says that ranks have looked up any name in it.
@@ -143,7 +151,15 @@ func (p *Plan) newDirectory(parent *directory, at string, node view.Node) *direc
 	if d.software != around.software || d.saved != parent.saved {
 		d.habits = &habits{top: d}
 	}
-	known, _ := p.dirs.LoadOrStore(at, d)
+	isInput := !d.software && !d.traced
+	if _, known := p.dirs.Load(at); !known && isInput && p.inputRoom.Load() <= 0 {
+		d.transient = true
+		return d
+	}
+	known, old := p.dirs.LoadOrStore(at, d)
+	if isInput && !old {
+		p.inputRoom.Add(-1)
+	}
 	return known.(*directory)
 }
 

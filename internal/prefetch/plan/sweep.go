@@ -101,7 +101,7 @@ func (p *Plan) earn(d *directory, k kind) {
 func (d *directory) offer(k kind) {
 	sweep := &d.habits.sweeps[k]
 	for at := d; at.parent != nil && at.habits == d.habits; at = at.parent {
-		if s := &at.shares[k]; !s.due && at.allowance(k) > 0 {
+		if s := &at.shares[k]; !s.due && !at.transient && at.allowance(k) > 0 {
 			s.due, sweep.due = true, append(sweep.due, at)
 		}
 	}
@@ -264,7 +264,7 @@ func (b *batch) descend(n *branch, limit, levels int) (done bool) {
 			if !n.asked {
 				n.asked, b.dirs, b.cost = true, append(b.dirs, n.name), b.cost+1
 			}
-			return false
+			return d == nil && !n.dir.software && p.inputRoom.Load() <= 0 // it will be transient, and never known
 		}
 		d, _ = find(p.ahead, []name{n.name})[0].(*directory)
 		b.cost++
