@@ -17,6 +17,12 @@ import (
 // An extent is how much input there is.
 type extent struct{ files, bytes int64 }
 
+func (e extent) String() string {
+	return fmt.Sprintf("%s in %s %s", humanize.IBytes(uint64(e.bytes)), humanize.Comma(e.files), english.PluralWord(int(e.files), "file", ""))
+}
+
+func (e extent) hasSmallFiles() bool { return e.bytes < e.files*smallFile }
+
 // keepableFiles returns how many files the job's caches can keep, however small. Each takes a row of two replicas' indexes.
 func (r *Root) keepableFiles() int64 {
 	return r.CacheItems * int64(max(len(r.Spec.Nodes), 2)) / 2 * 3 / 4
@@ -71,11 +77,14 @@ func (r *Root) descend(dir string, quarters int) (e extent) {
 	return e
 }
 
-// sizeUpInput tells the user if the input is plainly more than the caches keep. The event that it returns
+// sizeUpInput tells the user if the input is plainly more than the caches keep, or will take long. The event that it returns
 // follows that, so that it can be said before ranks start, but slow storage delays it by only a second.
 func (r *Root) sizeUpInput() *event {
 	sized := r.spawn(func() error {
-		r.warnOfPasses(r.sample(r.inputs()))
+		tops := r.inputs()
+		input := r.sample(tops)
+		r.warnOfPasses(input)
+		r.beginTally(tops, input)
 		return nil
 	})
 	r.Scheduler.After(time.Second, func() { sized.fire(nil) })

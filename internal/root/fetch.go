@@ -361,6 +361,7 @@ func (r *Root) count(f *fetch, size int) {
 		r.prefetched.Add(1)
 	}
 	r.fetchedBytes.Add(int64(size))
+	r.tally.Load().add(f, size, r.Scheduler.Now())
 	r.stamp(f.key, size)
 	r.renewEdges(f, size)
 	if f.seen > 0 {

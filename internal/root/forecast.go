@@ -6,9 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
-
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
@@ -22,6 +19,8 @@ const (
 	smallFile = 256 << 10
 	// longestAdvised is the longest deadline that is suggested. A real fault would hang ranks for as long.
 	longestAdvised = 5 * time.Minute
+
+	snapshotAdvice = `A saved snapshot spares storage each file's operations: run "treecache snapshot save DIR --out FILE" once, and add --snapshot FILE`
 )
 
 // A forecast tells the user how long ranks will be held.
@@ -50,13 +49,12 @@ func (f *forecast) update(p progress, seen rate, now time.Time) {
 		return
 	}
 	f.told, f.wait, f.quietUntil = now, left, now.Add(max(seen.in, shortHold))
-	notice := fmt.Sprintf("ranks will wait for about %v more while input is preloaded, since storage could not otherwise answer them all in time: the input is about %s in %s %s",
-		rounded(left), humanize.IBytes(uint64(input.bytes)), humanize.Comma(input.files), english.PluralWord(int(input.files), "file", ""))
+	notice := fmt.Sprintf("ranks will wait for about %v more while input is preloaded, since storage could not otherwise answer them all in time: the input is about %v", rounded(left), input)
 	if p.dirsLeft > 0 {
 		notice += ", to judge by what has been listed so far"
 	}
-	if input.bytes < input.files*smallFile {
-		notice += ". A saved snapshot spares storage each file's operations: run \"treecache snapshot save DIR --out FILE\" once, and add --snapshot FILE"
+	if input.hasSmallFiles() {
+		notice += ". " + snapshotAdvice
 		if deadline := f.deadlineWithNoHold(left, input.files-p.files); deadline <= longestAdvised {
 			notice += fmt.Sprintf(". Or let reads wait longer, so that no preload is needed: --deadline %.0fs", deadline.Seconds())
 		}

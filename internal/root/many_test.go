@@ -81,17 +81,24 @@ func (noticeHandler) Enabled(_ context.Context, l slog.Level) bool { return l >=
 
 func (h noticeHandler) Handle(_ context.Context, r slog.Record) error { h.note(r.Message); return nil }
 
-// launch returns how long ranks were held for a data set, and what the user was told before they started.
-func (d dataSet) launch(ranks int) (held time.Duration, told []notice) {
+// noticesOf returns what the user is told during do.
+func (d dataSet) noticesOf(do func()) (told []notice) {
 	began := time.Now()
 	var all []notice
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(noticeHandler{slog.DiscardHandler, func(text string) {
 		d.locked(func() { all = append(all, notice{text, time.Since(began)}) })
 	}}))
-	d.root.Storage, d.root.Spec.Ranks, d.root.Spec.Paths = d, ranks, []string{"/d"}
-	require.NoError(d, d.demand(item.Start))
+	do()
 	d.locked(func() { told = all })
+	return told
+}
+
+// launch returns how long ranks were held for a data set, and what the user was told before they started.
+func (d dataSet) launch(ranks int) (held time.Duration, told []notice) {
+	began := time.Now()
+	d.root.Storage, d.root.Spec.Ranks, d.root.Spec.Paths = d, ranks, []string{"/d"}
+	told = d.noticesOf(func() { require.NoError(d, d.demand(item.Start)) })
 	return time.Since(began), told
 }
 
@@ -135,8 +142,32 @@ func TestRanksThatStorageCanAnswerInTimeAreNotHeldWhileDirectoriesAreListed(t *t
 		f.perOp = time.Millisecond / 2
 		held, told := dataSet{f, []int{400, 1000, 1}, 100}.launch(550)
 		require.Less(f, held, 10*time.Second) // listing all takes ten minutes
-		require.Empty(f, told)
+		require.Len(f, told, 1)
+		require.Regexp(f, "^the input is about 38 MiB in 400,000 files, so its first pass takes 10 minutes .*snapshot save", told[0].text)
 	})
+}
+
+func TestALongInputShowsItsProgressInAJobThatIsNotHeld(t *testing.T) {
+	for ops, lines := range map[int]int{0: 0, 20: 3} { // 500 files take 1,500 operations
+		withRoot(t, nil, func(f *fake) {
+			f.perOp, f.root.Spec.StorageOps = time.Millisecond/2, ops
+			d := dataSet{f, []int{5, 100}, 100}
+			_, atStart := d.launch(4)
+			told := d.noticesOf(func() {
+				for i := range 500 {
+					require.NoError(f, f.demand(item.EntryOf(fmt.Sprintf("/d/%06d/%06d", i/100, i%100))))
+					time.Sleep(200 * time.Millisecond)
+				}
+			})
+			require.Len(f, told, lines)
+			require.Len(f, atStart, min(lines, 1))
+			for _, n := range told {
+				files, err := strconv.Atoi(regexp.MustCompile(`has given .* in (\d+) files of the input, which is about 49 KiB in 500 files`).FindStringSubmatch(n.text)[1])
+				require.NoError(f, err)
+				require.InEpsilon(f, n.at.Seconds()*5, files, 0.1)
+			}
+		})
+	}
 }
 
 func TestBeforeRanksStartAUserIsToldHowManyPassesTheirInputAllows(t *testing.T) {

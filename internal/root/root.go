@@ -191,6 +191,8 @@ type Root struct {
 	warned sync.Once
 	// toldPasses is done once they have been told how often they can read their input.
 	toldPasses sync.Once
+	// tally is nil unless the input will take long.
+	tally atomic.Pointer[tally]
 	// hold is the latest attempt to get ready for ranks. It is replaced under beginning.
 	hold      atomic.Pointer[event]
 	beginning sync.Mutex
