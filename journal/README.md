@@ -283,6 +283,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [cold-shards](cold-shards.md) | Why did the network carry shards 3.3 times? | its limit of 64 nodes |
 | [root-bulk-path](root-bulk-path.md) | What holds bulk input back at the root? | |
 | [root-machine](root-machine.md) | Why is the root's link not full? | |
+| [readers](readers.md) | How can input avoid the root's one link? | |
 | [traced-launch](traced-launch.md) | Where does the root's link go in a whole launch? | |
 | [full-shm](full-shm.md) | What should the ledger do when /dev/shm is full? | |
 

@@ -108,9 +108,10 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 
 	flags.IntVar(&f.StorageCalls, "storage-calls", supervisor.AffordableCalls(), "maximum number of calls to one file system at once; the root node makes fewer if they would queue there")
 
-	// Gain: input need not cross the root's one link, so shards come at storage's speed (1 GB on 8 slow links: 5.8 s in place of 9.7). Off
-	// because storage then has several clients in the job, and each chunk takes longer to reach a rank. Turn it on when ranks
-	// read different parts of large files, and storage is faster than one node's link. See journal/readers.md.
+	// Gain: input need not cross the root's one link, so shards come at storage's speed (2 GB on 8 slow
+	// links took 8.6 s in place of 17.5). Off because storage then has several clients in the job, and
+	// gets smaller requests. Turn it on when ranks read different parts of large files, and storage
+	// is faster than one node's link. See journal/readers.md.
 	flags.IntVar(&f.Readers, "readers", 1, "how many nodes read large files from storage; the root node still grants and validates each read")
 
 	// Gain: input that outgrows the caches can be read more than 3 times, where it would give EIO.
