@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,6 +40,40 @@ func TestHolesAreNotRead(t *testing.T) {
 	a, err := j.Chunk(j.Context(), j.abs("sparse"), j.stat("sparse"), chunks-2, buf)
 	require.NoError(t, err)
 	require.Error(t, a.Err(), "a hole that has since been filled")
+}
+
+func TestANewRootForgetsTheHolesThatItSawAsAReaderDuringASwap(t *testing.T) {
+	t.Parallel()
+	const name = "data/tables/a"
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write(name, large, "new/tables/a", "")
+	for _, sparse := range []string{name, "new/tables/a"} {
+		require.NoError(t, os.Truncate(s.at(sparse), 32*item.ChunkSize))
+	}
+	split := s.start("data").split(name)
+	j := split.root
+	s.write("data/log", "")
+	j.awaitLaterStamps(q)
+	_, err := os.Stat(j.abs(name))
+	require.NoError(t, err)
+	s.swapAtNextOpen(q)
+	_, _, err = split.read(0)
+	require.NoError(t, err)
+	require.ErrorIs(t, split.validate(0), ErrUnvalidated)
+
+	h := split.other.handles.get(j.abs(name), false)
+	h.release()
+	require.Eventually(t, func() bool {
+		split.other.handles.mu.Lock()
+		defer split.other.handles.mu.Unlock()
+		return h.dataFD < 0
+	}, time.Minute, time.Millisecond, "it closes an idle file")
+	j.awaitLaterStamps(q)
+	a, err := split.other.Range(j.Context(), split.key(0), j.stat(name), NewBuffer())
+	require.NoError(t, err)
+	require.NoError(t, a.Err())
+	require.True(t, string(a.Body) == large[:item.ChunkSize], "hole: %v", a.Hole) //nolint:testifylint // too long to print
 }
 
 func TestAPieceIsReadExactlyWhateverTheSizeOfAPage(t *testing.T) { // not parallel, since it sets that size
