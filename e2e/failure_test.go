@@ -199,6 +199,28 @@ print(errors)`, "{treecache}", top+"/big")
 	assert.Equal(t, "1100\n", r.stdout, r.stderr)
 }
 
+// One signal stops or continues all threads of a process.
+func TestThreadsThatProcHidesOutliveTheirErrors(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, "head -c 64M /dev/zero >big")
+	r := treecache(t, "local", "--nodes", "1", "--", "env", "TREECACHE_PLAIN_ERRORS=1", systemPython, "-c", `import ctypes, os, sys, threading
+cached = os.open(sys.argv[1] + sys.argv[2], os.O_RDONLY)
+os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"x", 0)
+PR_SET_DUMPABLE = 4
+ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
+errors = []
+def read(at):
+    for _ in range(30):
+        try: os.pread(cached, 1, at)
+        except OSError as e: errors.append(e)
+threads = [threading.Thread(target=read, args=[(40 + k) << 20]) for k in range(12)]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+print(len(errors))`, "{treecache}", top+"/big")
+	assert.Equal(t, "360\n", r.stdout, r.stderr)
+}
+
 // LMDB does without its lock file where that is read-only.
 func TestToOpenAChangedFileForWritingIsRefusedAsAnyWriteIs(t *testing.T) {
 	t.Parallel()

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -31,14 +30,16 @@ type guard struct {
 	// logging keeps the many ranks of a failing node from flooding the job's output.
 	logging rate.Sometimes
 	// since is when the connection was taken over. An inherited request may have come later than it is counted from.
-	since time.Time
-	// stopTests has a *stopTest for each hidden caller that has had a read fail.
-	stopTests sync.Map
+	since    time.Time
+	stopTest stopTest
 }
 
 func newGuard(o Options) *guard {
 	o.Ranks = cmp.Or(o.Ranks, &Ranks{Failed: func(error) {}})
-	return &guard{Options: o, logging: rate.Sometimes{First: 20, Interval: 10 * time.Second}}
+	return &guard{
+		Options: o, logging: rate.Sometimes{First: 20, Interval: 10 * time.Second},
+		stopTest: stopTest{failures: map[caller]int{}, stoppedAt: map[caller]int{}},
+	}
 }
 
 // failed is told that q is about to get err, which it must have by due.

@@ -2,7 +2,8 @@ package fuse
 
 import (
 	"fmt"
-	"sync/atomic"
+	"math/bits"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,15 +15,19 @@ import (
 const (
 	// failuresInOneCall is several times what a call that can end may have.
 	failuresInOneCall = 8
-	// silence shows that a thread has stopped, though it takes turns at its page with many others.
+	// silence shows that threads have stopped, though each takes turns at its page with many others.
 	silence = time.Second
 )
 
-// A stopTest counts one hidden thread's failed reads.
+// A stopTest counts hidden threads' failed reads. One SIGCONT continues all threads of a process, and
+// /proc may not show which those are. So all that it has stopped go on together.
 type stopTest struct {
-	failures atomic.Int64
-	// stoppedAt is the count at which the thread was stopped, or 0 while it may run.
-	stoppedAt atomic.Int64
+	mu       sync.Mutex // guards the fields below, and is held while a signal is sent
+	failures map[caller]int
+	// stoppedAt has the count at which each stopped thread was stopped.
+	stoppedAt map[caller]int
+	// asked says that one of those has had a failure since the last look.
+	asked bool
 }
 
 // killIfPopulating ends a call for which Linux would repeat the read q for ever.
@@ -33,32 +38,45 @@ func (g *guard) killIfPopulating(q question, err error) {
 		g.kill(q, risk, err)
 	case call.number != unknownCall, q.caller == 0, q.caller.isOwn():
 	case q.direct: // one such call can make any number of requests
-	case g.loopsInKernel(q.caller):
+	case g.stopTest.loopsInKernel(q.caller):
 		g.killCaller(q.caller, q.caller.status("Name"), risk, err)
 	}
 }
 
 // loopsInKernel is told of each failed read of a hidden thread. It stops the thread each time that their count has doubled.
-func (g *guard) loopsInKernel(c caller) bool {
-	known, _ := g.stopTests.LoadOrStore(c, new(stopTest))
-	t := known.(*stopTest)
-	failures, stoppedAt := t.failures.Add(1), t.stoppedAt.Load()
-	if stoppedAt > 0 {
-		return failures > stoppedAt+failuresInOneCall
+func (t *stopTest) loopsInKernel(c caller) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.failures[c]++
+	failures := t.failures[c]
+	switch stoppedAt, isStopped := t.stoppedAt[c]; {
+	case isStopped && failures > stoppedAt+failuresInOneCall:
+		return true
+	case isStopped: // it is stopped again, since a shell or a scheduler may have continued it
+		t.asked = true
+	case failures >= failuresInOneCall && bits.OnesCount(uint(failures)) == 1:
+		if len(t.stoppedAt) == 0 {
+			time.AfterFunc(silence, t.resume)
+		}
+		t.stoppedAt[c] = failures
+	default:
+		return false
 	}
-	if isPowerOfTwo := failures&(failures-1) == 0; isPowerOfTwo && failures >= failuresInOneCall {
-		_ = unix.Kill(int(c), unix.SIGSTOP) // if that is not allowed, nor is SIGKILL
-		t.stoppedAt.Store(failures)
-		go t.resume(c)
-	}
+	_ = unix.Kill(int(c), unix.SIGSTOP) // if that is not allowed, nor is SIGKILL
 	return false
 }
 
-// resume lets a thread go on, once it has stopped asking.
-func (t *stopTest) resume(c caller) {
-	for seen := int64(0); seen != t.failures.Load(); time.Sleep(silence) {
-		seen = t.failures.Load()
+// resume lets the stopped threads go on, once they have stopped asking.
+func (t *stopTest) resume() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.asked {
+		t.asked = false
+		time.AfterFunc(silence, t.resume)
+		return
 	}
-	t.stoppedAt.Store(0)
-	_ = unix.Kill(int(c), unix.SIGCONT) // it may have been killed
+	for c := range t.stoppedAt {
+		_ = unix.Kill(int(c), unix.SIGCONT) // it may have been killed
+	}
+	clear(t.stoppedAt)
 }
