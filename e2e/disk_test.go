@@ -127,3 +127,19 @@ func TestCachesGiveWayToTheJobsOwnFiles(t *testing.T) {
 	read(0)
 	read(1)
 }
+
+func TestACacheStillGrowsOnADiskThatTheJobHasMostlyFilled(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir, scratch := writeTree(t, map[string]int{"input": 48 << 20}), t.TempDir()
+	shell(t, scratch, "truncate -s 16G image; mkfs.ext4 -q -m 0 -O ^has_journal image; mkdir disk; mount -o noinit_itable image disk")
+	t.Cleanup(func() { shell(t, scratch, "umount disk") })
+	c := &cluster{state: scratch + "/disk/state"}
+	c.process = startLocal(t, c.state, 1, "echo ready; exec cat", "--cache-size", "128MiB", "--cache-memory", "16MiB")
+	c.awaitOutput(t, "ready", 1)
+	shell(t, scratch, "fallocate -l 13G disk/own") // which takes no room in the image
+	time.Sleep(2 * time.Second)                    // the cache looks each second
+	for range 5 {
+		shell(t, dir, "dd bs=1M iflag=direct status=none if="+c.prefix(0)+dir+"/input | cmp - input")
+	}
+}

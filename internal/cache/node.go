@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -182,10 +183,14 @@ func (n *node) run(control, peers net.Listener) error {
 	}
 }
 
-// leaveDiskFree has the job's own files come before the cache.
+// leaveDiskFree has the job's own files come before the cache. But however much of the
+// disk those take, the cache may have about a quarter of the rest, which the job's input may need.
 func (n *node) leaveDiskFree(disk *os.File, reserve int64) {
 	for ; reserve > 0 && n.ctx.Err() == nil; time.Sleep(time.Second) {
-		if lacking := n.store.LeaveFree(disk, reserve); lacking > 0 {
+		const growth = 1 << 30 // until the next look
+		var file syscall.Stat_t
+		_ = syscall.Fstat(int(disk.Fd()), &file) // or else it counts as empty
+		if lacking := n.store.LeaveFree(disk, min(reserve, 3*file.Blocks*512+growth)); lacking > 0 {
 			n.do(func() { n.core.Replica.Shed(lacking) })
 		}
 	}
