@@ -118,6 +118,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch3-hidden-name-fails-job`](launch3-hidden-name-fails-job.md) | A look for `.ckpt` in a listed directory that had gained a file gave `ESTALE` |
 | fixed | [`launch3-other-case-changed-is-missing`](launch3-other-case-changed-is-missing.md) | On storage that ignores case, a changed file was "not found" by its other spelling |
 | fixed | [`steps3-other-case-output-fails-job`](steps3-other-case-output-fails-job.md) | A new name that differs from a listed one only in case gave `ESTALE` |
+| fixed | [`hole-of-other-tree-gives-zeros`](hole-of-other-tree-gives-zeros.md) | A reader that became the root gave zeros for data, if it had opened a sparse file during a swap |
 
 ## 4. Two things are taken for one
 
@@ -293,6 +294,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps2-local-disk-denial-exits-0`](steps2-local-disk-denial-exits-0.md) | The cache denies a path on a node's own disk, the ranks find no input, and the job exits 0 |
 | fixed | [`clients4-own-bin-beside-venv-frozen`](clients4-own-bin-beside-venv-frozen.md) | With no flag, the user's own script was frozen if it lay in the `bin` of `python -m venv .` |
 | fixed | [`package-imports-empty`](package-imports-empty.md) | A package whose `__init__.py` had changed was imported as an empty namespace package |
+| fixed | [`hidden-threads-killed-for-errors`](hidden-threads-killed-for-errors.md) | A process that `/proc` hides was killed if several of its threads had failed reads |
 
 ## 9. With no fault, a job fails or floods storage
 
@@ -338,6 +340,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | limit | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
 | open | [`unheld-job-overloads-storage`](unheld-job-overloads-storage.md) | A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO |
 | limit | [`ranks-part-ways-late`](ranks-part-ways-late.md) | Ranks that start alike, and later all want different files of their software, get `EIO` |
+| fixed | [`scratch-leaves-cache-no-disk`](scratch-leaves-cache-no-disk.md) | A job that had filled most of its disk lost its cache there, though gigabytes were free |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -872,6 +875,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`handover-vmstat-keeps-old-view`](handover-vmstat-keeps-old-view.md) | A `vmstat` that began after `start` kept its view after `stop` |
 | fixed | [`hung-demands-block-healthy-files`](hung-demands-block-healthy-files.md) | Once 64 reads that ranks wait for hang together, healthy files of that file system give EIO |
 | open | [`input-third-shuffled-pass-fails`](input-third-shuffled-pass-fails.md) | The third shuffled pass over large input can fail, though the launch says that three are allowed |
+| open | [`input-lost-node-fails-later-pass`](input-lost-node-fails-later-pass.md) | A node that is lost in the second pass over large input makes reads fail on healthy nodes |
 | fixed | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
 | fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |
 | open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over eight environments, an install in one at an unlike path gets no warning |
