@@ -318,6 +318,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [small-machines](small-machines.md) | What does a small machine pay that one large machine hides? | |
 | [later-launch](later-launch.md) | Where does a later launch lose its time on eight machines? | reusing pages |
 | [idle-cores](idle-cores.md) | Why are small machines idle in a later launch? | |
+| [wide-nodes](wide-nodes.md) | How does a launch use all of a node's cores? | |
 | [eight-machines](eight-machines.md) | Do the gains hold together on eight machines? | |
 | [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |
 | [eight-machines-third](eight-machines-third.md) | What does the third set of changes come to on separate machines? | |
