@@ -112,6 +112,22 @@ cat out >&2`, "treecache", withItsOwnTop("n1"))
 	assert.Contains(t, c.stderr, `the storage of "/data" was not mounted when and where the job was planned`)
 }
 
+func TestRefusedStorageThatTheFirstNodeLacksDoesNotLookEmpty(t *testing.T) {
+	c := inCentre(t, `mkdir /data disk fs backing/nested; touch disk/input; bindfs backing fs
+for point in /data /shared/fs/nested; do on n2 bindfs -o subtype=sshfs /shared/disk $point; done
+cat >job <<'JOB'
+#!/bin/sh
+cat /treecache/shared/storage/env/data
+ssh n2 "echo /treecache$1"
+JOB
+for pattern in '/data/*' '/d*/input' '/shared/fs/nested/*'; do
+	as-user sbatch --quiet --wait -N2 --output=out job "$pattern" || echo failed
+	grep -c 'a rank could not read' out || true
+done
+await idle; await clean`, "treecache")
+	assert.Equal(t, strings.Repeat("failed\n1\n", 3), c.stdout)
+}
+
 func TestAHeterogeneousJobIsRefusedTheAutomaticCache(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		// Only the backfill scheduler starts such jobs.

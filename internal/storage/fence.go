@@ -22,7 +22,7 @@ type Fence struct {
 	view.Items
 	// At the mount points inside the job's storage, the job has only a bare directory, which is not what ranks mean.
 	inside []string
-	// Those Outside it are served by any root that has them. Another root shows placeholders there.
+	// Those Outside its description are served, or refused, by any root that has them. Another root shows placeholders or bare directories there.
 	Outside        []string
 	own, described mountTable
 }
@@ -30,15 +30,20 @@ type Fence struct {
 // NewFence compares this machine's mounts with the planner's. encoded is the Pinned of the job's Config.
 func NewFence(items view.Items, encoded []byte) Fence {
 	table, _ := readMounts() // then none is known
-	d := decodePinned(encoded).description
+	return decodePinned(encoded).description.fence(items, table)
+}
+
+func (d description) fence(items view.Items, table mountTable) Fence {
 	f := Fence{Items: items, own: table, described: d.storage}
 	for point, m := range d.apply(table, table) {
 		if m.late {
 			f.inside = append(f.inside, point)
 		}
 	}
-	for point := range describe(table, nil).storage {
-		if d.storage[point] == nil && d.around(point) == nil {
+	for point, m := range table {
+		// Inside the job's storage, a mount that is refused or an automounter's is not taken for a late one.
+		if m.isStorage() && point != "/" && !table.covering(path.Dir(point)).automounter() &&
+			d.storage[point] == nil && (d.around(point) == nil || m.class == unprovable || m.automounted) {
 			f.Outside = append(f.Outside, point)
 		}
 	}
@@ -59,7 +64,7 @@ func (f Fence) Entry(ctx context.Context, name string) (item.Entry, error) {
 	case len(f.Outside) == 0:
 	case errors.Is(err, unix.ENOENT):
 		err = cmp.Or(f.checkWay(name), f.checkParts(ctx, path.Dir(name)), err)
-	case slices.Contains(f.Outside, name) && !f.own[name].automatic && entry.Volume == f.own.covering(path.Dir(name)).volume(0):
+	case slices.Contains(f.Outside, name) && (!f.own[name].automatic || f.own[name].automounted) && entry.Volume == f.own.covering(path.Dir(name)).volume(0):
 		err = undescribed(name) // the root shows the directory that this machine's mount covers
 	}
 	return entry, err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -103,6 +104,7 @@ func TestOtherStorageIsServedIfTheRootHasItAndIsNeverMissing(t *testing.T) {
 	for _, name := range []string{"/far", "/far/data", "/link"} {
 		_, err = f.Entry(t.Context(), top+name)
 		assertFenced(t, err)
+		assert.ErrorContains(t, err, `/far/data" was not mounted`)
 	}
 
 	names, err := listThrough(t, f, top)
@@ -145,4 +147,25 @@ func TestARootsBareMountPointInOtherStorageIsNotTakenForEmpty(t *testing.T) {
 	assertFenced(t, showAs("/big"))
 	own["/big/vol"].automatic = true // as a bind mount of itself, which shows just what it covers
 	assert.NoError(t, showAs("/big"))
+}
+
+func TestAnAutomounterThatTheRootLacksInsideTheJobsStorageIsNotTakenForEmpty(t *testing.T) {
+	infos := []*mountinfo.Info{
+		{ID: 1, Parent: 1, Mountpoint: "/", FSType: "ext4"},
+		{ID: 2, Parent: 1, Mountpoint: "/big", FSType: "lustre"},
+		{ID: 3, Parent: 2, Mountpoint: "/big/idle", FSType: "autofs"},
+		{ID: 4, Parent: 2, Mountpoint: "/big/used", FSType: "autofs"},
+		{ID: 5, Parent: 4, Mountpoint: "/big/used", FSType: "lustre"},
+	}
+	root, own := rootWith("/big"), newMountTable(infos, nil)
+	f := describe(newMountTable(infos[:2], nil), nil).fence(root, own)
+	for _, point := range []string{"/big/idle", "/big/used"} {
+		root.entries[point] = item.Entry{Mode: unix.S_IFDIR, Volume: own["/big"].volume(0)}
+		_, err := f.Entry(t.Context(), point)
+		assertFenced(t, err)
+
+		root.entries[point] = waypoint(point) // a root that has it too
+		_, err = f.Entry(t.Context(), point)
+		assert.NoError(t, err)
+	}
 }
