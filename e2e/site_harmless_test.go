@@ -132,6 +132,13 @@ sinfo --noheader --format='%D %T'`, "treecache", shortCredentials, release)
 	})
 }
 
+func TestAScriptRunsThoughItsNodeCannotLookUpItsUser(t *testing.T) {
+	c := inCentre(t, `grep -v scientist /etc/passwd >passwd; on n1 mount --bind /shared/passwd /etc/passwd
+as-user sbatch --quiet --wait -w n1 --output=out --wrap 'echo ran'
+cat out; await idle; await clean`, "treecache")
+	assert.Equal(t, "ran\n", c.stdout)
+}
+
 func TestNoWritePassesTheViewByALinkOrBesideAnOpenFile(t *testing.T) {
 	c := inCentre(t, helperSetUp+`
 try() { echo "$1: $(as-user touch /treecache/$1/new 2>&1 | sed 's/.*: //')"; }

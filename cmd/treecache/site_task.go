@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -22,7 +23,13 @@ func init() {
 		RunE: func(c *cobra.Command, _ []string) error { return launch.SrunEpilog(c.Context()) },
 	}, &cobra.Command{
 		Use: rpc.WorkDirCommand, Hidden: true, Args: takes(0),
-		RunE: func(*cobra.Command, []string) error { return launch.CheckJobsDir() },
+		RunE: func(*cobra.Command, []string) error {
+			err := launch.CheckJobsDir()
+			if err != nil && !errors.Is(err, rpc.ErrNoHelper) {
+				return exitStatus(rpc.RefusedStatus)
+			}
+			return err
+		},
 	}, &cobra.Command{
 		Use: rpc.RefuseCommand, Hidden: true, Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error { return launch.RefuseScript(c.Context()) },

@@ -87,7 +87,7 @@ func Prolog(j Job) error {
 // checkScript gives storage only a moment, since every job waits for that. One that is to be refused waits for Slurm too.
 func (j *Job) checkScript() {
 	err := j.Run(listenerGrace, "", j.AsUser(j.Program, "site", rpc.WorkDirCommand))
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != rpc.RefusedStatus {
 		return
 	}
 	began := time.Now()

@@ -58,6 +58,9 @@ const (
 	RefuseCommand  = "refuse"
 )
 
+// RefusedStatus is how WorkDirCommand refuses a job. It is not 1, which setpriv gives for a user whom the name service cannot find.
+const RefusedStatus = 77
+
 // A Place is where the scheduler keeps a job on this node. Any part may be missing.
 type Place struct {
 	// Keeper is a process of the scheduler's that is stopped and ended with the job's own.
