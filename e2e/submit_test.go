@@ -129,6 +129,54 @@ me scontrol release $jobs; await idle; cd /shared; cat prefix.out automatic.out;
 	assert.Contains(t, c.file(t, "prefix.err"), `NOT frozen: "/usr"`)
 }
 
+// Each of these once ran live code, or missed a file, and exited 0.
+func TestEveryWayToFrozenCodeIsServedOrRefused(t *testing.T) {
+	c := inCentre(t, freezing+`edit() { echo "version = $1" | tee $package own.py >src/editable.py; echo "print('main', $1)" >app/__main__.py; }
+mkdir src app scripts; ln -s work ../link; echo 'import own; print(own.version)' | tee show.py >scripts/show.py; echo found >mesh.e4
+echo 'import editable; print(editable.version)' >edited.py
+cat >/shared/job <<'END'
+#!/bin/bash
+link=/projects/me/link
+try() { treecache run -q -- srun "$@" || echo refused; }
+try python $link/show.py
+PYTHONPATH=$link try python scripts/show.py
+try cat {treecache}$PWD/mesh.e4
+try --chdir=.. python link/show.py
+try python app
+try python {treecache}$PWD/app
+try xargs -a /dev/null python show.py
+try xargs -a /dev/null python -m show
+try xargs -a /dev/null python {treecache}$PWD/show.py
+try python -m cProfile -o /dev/null scripts/show.py
+try --export=ALL,PYTHONPATH=. python scripts/show.py
+eval "$(treecache start -q)"
+cd $link; try python -m show; try python show.py
+treecache stop
+END
+held() { me treecache submit --software . -- sbatch --parsable --hold --error=/shared/logs/errors --job-name="$@"; }
+edit 1; jobs=$(held ways /shared/job)
+pth=$(dirname $package)/editable.pth; echo $PWD/src >$pth
+jobs+=,$(held editable --wrap='treecache run -q -- srun python edited.py || echo refused')
+rm $pth; edit 2
+me scontrol release $jobs; await idle; cd /shared; cat logs/{ways,editable}.out; cat logs/errors >&2`)
+	assert.Equal(t, "1\n1\nfound\nrefused\nrefused\nmain 1\nrefused\nrefused\n1\nrefused\nrefused\nrefused\n1\nrefused\n", c.stdout)
+	assert.Equal(t, 3, strings.Count(c.stderr, "leads to live code"))
+	assert.Equal(t, 4, strings.Count(c.stderr, "by a relative path, which leads"))
+	assert.Contains(t, c.stderr, "an editable install")
+}
+
+func TestOnlySbatchsOwnCommentsGetTheMark(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, freezing+`held() { me treecache submit -- sbatch --quiet --hold "$@"; }
+held --comment=first : --comment second /shared/ranks.sh
+squeue --noheader --sort=i --format=%k | sed 's/treecache:.*/MARK/'; scancel --user=scientist; await idle
+held --comment=$'two\nlines' /shared/ranks.sh || echo refused
+me treecache submit -- sbatch --quiet --wait --comment=same /shared/ranks.sh --comment=same --comment=
+ran; await idle; cd /shared`, release)
+		assert.Equal(t, "first MARK\nsecond MARK\nrefused\n1 --comment=same --comment=\n", c.stdout)
+	})
+}
+
 // mockSchedulers stand in for PBS and Flux: no real PBS server has run these commands. Each submission becomes a file in
 // jobs, which holds its arguments.
 const mockSchedulers = `mkdir bin jobs env env/bin env/conda-meta; cp /bin/cat env/bin/show; echo 0 >last

@@ -87,6 +87,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	f.adviseArray(spec)
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
+	search.Editables = f.frozen.Editables
 	search.IsScript = func(isShell bool) bool { return f.isScript != nil && f.isScript(isShell) }
 	search.MayPlace = func(isScript bool) bool { return f.mayPlace(spec, isScript) }
 	f.found = software.Find(spec, search)

@@ -116,7 +116,7 @@ func (f *jobFlags) checkFrozen(spec *job.Spec) error {
 	}
 	if spec.Lasting { // which knows no rank's command
 		f.tell("under %s, this job has %s as frozen at its submission. Ordinary and relative paths lead to live files", job.SitePrefix, firstFew(dirs))
-	} else if err := f.found.CheckWorkDir(); err != nil {
+	} else if err := f.found.CheckFrozenCode(); err != nil {
 		return err
 	} else {
 		f.tell("frozen at submission: %s", describeFrozen(f.frozen))

@@ -12,6 +12,8 @@ var (
 	moduleOption = regexp.MustCompile(`^-[bBdEiIOPqsSuv]*m(.*)$`)
 	// launcherModule matches the modules that run a script. Any other's arguments are its own.
 	launcherModule = regexp.MustCompile(`^(torch\.distributed|accelerate|deepspeed|mpi4py|coverage|cProfile|profile|trace|i?pdb|scorep|scoop|paddle\.distributed|horovod|memory_profiler|torch\.backends\.xeon)(\.|$)`)
+	// keepsWorkDir matches those of them that leave the working directory on the script's search path, after its own directory.
+	keepsWorkDir = regexp.MustCompile(`^(cProfile|profile)$`)
 
 	// After one of these options the code is no script, but a word, a module or the input.
 	pythonCode = regexp.MustCompile(`^-([a-z]*c[a-z]*)?$`)
@@ -23,7 +25,18 @@ var (
 )
 
 // ReadsCodeFromWorkDir reports whether p is a shell script, or an interpreter that has no script to find its modules from, as with `python -m`.
-func (p Program) ReadsCodeFromWorkDir() bool {
+// That may also be a `python -m` among the arguments in command, as for a profiler.
+func (p Program) ReadsCodeFromWorkDir(command []string) bool {
+	for i, word := range command {
+		if i > p.At && p.Script == 0 && !p.Installer && interpreter.MatchString(word) {
+			if script, module := operand(command[i:]); script == 0 && module != "" {
+				return true
+			}
+		}
+	}
+	if p.Script > 0 && keepsWorkDir.MatchString(p.Module) && filepath.Dir(command[p.Script]) != "." {
+		return true
+	}
 	return p.Shell || interpreter.MatchString(p.File) && p.Script == 0 && !p.Installer
 }
 
@@ -71,7 +84,7 @@ func scriptByName(command []string, from int) int {
 		case otherCode.MatchString(word):
 			return 0
 		case strings.HasPrefix(word, "-"):
-		case isScript(word):
+		case IsScript(word):
 			return i
 		case word == "launch", word == "run": // subcommands
 		case i == from, !strings.HasPrefix(command[i-1], "-"): // no option's value, so it is what runs

@@ -42,15 +42,15 @@ func Mentioned(arguments, environ []string) []string {
 	return paths
 }
 
-// isScript reports whether word names a program that may load code from beside itself.
-func isScript(word string) bool {
+// IsScript reports whether word names a program that may load code from beside itself.
+func IsScript(word string) bool {
 	return slices.Contains([]string{".py", ".R", ".jl", ".pl", ".sh"}, filepath.Ext(word))
 }
 
 // Script returns the first script that command names, or "".
 func Script(command []string) string {
 	for _, word := range pathWords(command) {
-		if isScript(word) {
+		if IsScript(word) {
 			return word
 		}
 	}

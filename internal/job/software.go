@@ -89,9 +89,12 @@ func (s *Spec) Relocation() Relocation {
 		}
 	}
 	for _, name := range s.SavedNames {
-		if tree, _ := TreeOf(name.Real, m.Trees); WithinAny(name.Real, m.Saved) {
-			name.Kind = tree.Kind
+		tree, relocated := TreeOf(name.Real, m.Trees)
+		name.Kind = tree.Kind
+		if WithinAny(name.Real, m.Saved) {
 			m.Trees, m.Saved = append(m.Trees, name), append(m.Saved, name.Path)
+		} else if relocated && WithinAny(name.Real, s.FrozenCode) && !WithinAny(name.Real, m.Except) {
+			m.Trees = append(m.Trees, name)
 		}
 	}
 	m.Environments = slices.DeleteFunc(slices.Clone(s.Environments), func(e Environment) bool { return WithinAny(e.Real, m.Except) })

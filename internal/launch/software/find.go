@@ -7,6 +7,7 @@ package software
 
 import (
 	"cmp"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,8 @@ type Search struct {
 	Command, Environ []string
 	// Others are the commands of the further programs on the launcher's line, with no marks.
 	Others [][]string
+	// Editables are those of a frozen environment, which the live one may have lost. See the function.
+	Editables map[string]bool
 	// Self is the real path of treecache's own program.
 	Self string
 	// Steps says that other ranks may be launched later, with commands of their own.
@@ -136,6 +139,11 @@ func Find(spec *job.Spec, typed Search) Found {
 	f.classifyNamed()
 	f.placeNamed()
 	f.findEnvironments()
+	for _, dir := range slices.Sorted(maps.Keys(s.Editables)) {
+		if job.WithinAny(realPath(dir), spec.FrozenCode) {
+			f.addEditable(dir, s.Editables[dir])
+		}
+	}
 	f.checkSaved()
 	f.noteWhatIsLeft()
 

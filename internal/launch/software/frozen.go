@@ -3,11 +3,14 @@ package software
 // This file is for the software that `treecache submit` freezes.
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
@@ -44,17 +47,52 @@ func Servable(mounts storage.Mounts) func(path string) bool {
 	}
 }
 
-// CheckWorkDir refuses ranks that would get the user's frozen code from their working directory, which is live.
-func (f Found) CheckWorkDir() error {
+// Editables returns the directories from which the editable installs in some installations are imported, and whether each is itself a package.
+func Editables(tops []string) map[string]bool {
+	f := new(finder)
+	f.Files = storage.NewPlanner(storage.Config{Skew: job.DefaultSkew, MaxFetches: job.DefaultMaxFetches})
+	defer f.Files.Close()
+	dirs := map[string]bool{}
+	for _, top := range tops {
+		for _, lib := range f.pythonLibraries(top) {
+			for _, e := range f.Files.List(lib + "/site-packages") {
+				for _, dir := range f.addedPaths(filepath.Join(lib, "site-packages", e.Name)) {
+					if filepath.IsAbs(dir) {
+						dirs[dir] = strings.HasSuffix(e.Name, ".py")
+					}
+				}
+			}
+		}
+	}
+	return dirs
+}
+
+// CheckFrozenCode refuses ranks that would get the user's frozen code from live storage.
+func (f Found) CheckFrozenCode() error {
+	workDir := f.WorkDir
 	if f.WorkDirCached {
+		workDir = job.PrefixMark + workDir
+	}
+	return f.Installed.checkFrozenCode(f.finder.typed, f.finder.program, workDir)
+}
+
+// checkFrozenCode takes the marks of s and workDir into account.
+func (all Installed) checkFrozenCode(s Search, p job.Program, workDir string) error {
+	if len(all.FrozenCode) == 0 {
 		return nil
 	}
-	return f.Installed.checkWorkDir(f.finder.typed, f.finder.program, f.WorkDir)
+	workDir = realPath(workDir)
+	for _, word := range s.Environ { // which ends with the launcher's options
+		if list, ok := strings.CutPrefix(word, "--export="); ok {
+			s.Environ = slices.Concat(s.Environ, strings.Split(list, ","))
+		}
+	}
+	return cmp.Or(all.checkWorkDir(s, p, workDir), all.checkNamedCode(s, p, workDir))
 }
 
 func (all Installed) checkWorkDir(s Search, p job.Program, workDir string) error {
 	var searched []string
-	if p.ReadsCodeFromWorkDir() {
+	if p.ReadsCodeFromWorkDir(job.Fill(s.Command, "")) {
 		searched = []string{workDir}
 	}
 	for _, entry := range s.entriesFor(p, "PYTHONPATH") {
@@ -69,6 +107,43 @@ func (all Installed) checkWorkDir(s Search, p job.Program, workDir string) error
 		}
 	}
 	return nil
+}
+
+// checkNamedCode refuses a program, a script or an entry of PYTHONPATH that leads into frozen code and will not gain the prefix.
+func (all Installed) checkNamedCode(s Search, p job.Program, workDir string) error {
+	relocated := func(path string) bool { return all.Relocation.Relocates(path, p) }
+	check := func(word string, gainsPrefix func(path string) bool) error {
+		path := job.Locate(workDir, word, os.Readlink)
+		if strings.Contains(path, job.PrefixMark) {
+			return nil
+		}
+		resolved := job.ResolvedAsFarAsItExists(path)
+		if !job.WithinAny(resolved, all.FrozenCode) || job.WithinAny(resolved, all.Relocation.InPlace) || gainsPrefix(path) {
+			return nil
+		}
+		return fmt.Errorf("%q leads to live code, and not to what was frozen; write %s", word, shellescape.Quote(job.PrefixMark+resolved))
+	}
+	var err error
+	for _, entry := range s.entriesFor(p, "PYTHONPATH") {
+		if p.File != "" { // or else each step is checked, or the rank finds its program in a snapshot
+			err = cmp.Or(err, check(entry, relocated))
+		}
+	}
+	for i, word := range s.Command {
+		switch {
+		case strings.Contains(word, job.PrefixMark):
+		case i == p.At && strings.Contains(word, "/"), i == p.Script && i > 0:
+			err = cmp.Or(err, check(word, func(path string) bool { return relocated(path) && !isDir(path) }))
+		case p.Script == 0 && job.IsScript(word) && i > p.At && !strings.Contains(word, "="): // as for a profiler, or pytest
+			err = cmp.Or(err, check(word, func(path string) bool { _, missing := os.Stat(path); return missing != nil }))
+		}
+	}
+	return err
+}
+
+func isDir(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 // Unfrozen returns a Python or an environment that ranks will run and that is not frozen, or "".

@@ -19,7 +19,7 @@ type Installed struct {
 	Seen []string
 	// Watched are the environments that go by the prefix.
 	Watched []installation
-	// Relocation is the job's, if it has snapshots that only the prefix serves.
+	// Relocation is the job's, if it has frozen code, or snapshots that only the prefix serves.
 	Relocation job.Relocation
 	// Frozen says that the job's environment was frozen at its submission. FrozenCode is the job's, but for what is in place.
 	Frozen     bool
@@ -103,7 +103,7 @@ func (all Installed) CheckSaved(step Search) error {
 	if step.Steps && p.Shell && !all.Frozen { // a script's own steps are checked when they come
 		step.Environ = nil
 	}
-	return cmp.Or(all.checkWorkDir(step, p, workDir), all.Relocation.CheckSaved(step.Command, step.Environ, p, workDir))
+	return cmp.Or(all.checkFrozenCode(step, p, workDir), all.Relocation.CheckSaved(step.Command, step.Environ, p, workDir))
 }
 
 // readFiles is plainFiles that also tells a script by its first line.

@@ -34,10 +34,15 @@ func (f *finder) checkSaved() {
 	f.Installed.Frozen = len(f.spec.FrozenEnvironment) > 0
 	f.Installed.FrozenCode = slices.DeleteFunc(slices.Clone(f.spec.FrozenCode), f.isInPlace)
 	m := f.spec.Relocation()
-	if !f.PrefixOnly || len(m.Saved) == 0 {
+	if !f.PrefixOnly {
+		m.Saved = nil
+	}
+	if len(m.Saved)+len(f.Installed.FrozenCode) > 0 {
+		f.Installed.Relocation = m
+	}
+	if len(m.Saved) == 0 {
 		return
 	}
-	f.Installed.Relocation = m
 	if f.spec.UnknownProgram = len(f.Command) > 0 && f.program.File == ""; f.spec.UnknownProgram {
 		return
 	}

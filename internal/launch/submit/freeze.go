@@ -29,11 +29,16 @@ import (
 // A directory of code with more files or bytes than these surely holds data or output too.
 const mostFiles, mostBytes = 50_000, 1 << 30
 
-// jobOutput matches the files to which schedulers write a job's output by default. They grow while other jobs are submitted.
-var jobOutput = regexp.MustCompile(`/((slurm|flux)-[^/]+\.out|[^/]+\.[oe]\d+(\.\d+)?)$`)
+// These match the files to which schedulers write a job's output by default. They grow while other jobs are submitted.
+// PBS's names are also those of other files, such as mesh.e4.
+var (
+	jobOutput = regexp.MustCompile(`/(slurm|flux)-[^/]+\.out$`)
+	pbsOutput = regexp.MustCompile(`[^/]\.[oe]\d+(\.\d+)?$`)
+)
 
 // choose returns what is to be frozen.
-func choose(code, excluded []string) (r Record, err error) {
+func choose(s scheduler, code, excluded []string) (r Record, err error) {
+	_, r.forPBS = s.(pbs)
 	if top := activeEnvironment(); top != "" {
 		if r.Environment, err = software.Installation(top); err != nil {
 			return r, err
@@ -62,6 +67,7 @@ func choose(code, excluded []string) (r Record, err error) {
 			r.Live = append(r.Live, dir+"/envs", dir+"/pkgs")
 		}
 	}
+	r.Editables = software.Editables(r.Environment)
 	for _, dir := range r.Code {
 		if err := r.checkSize(dir); err != nil {
 			return r, err
@@ -88,7 +94,8 @@ func (r *Record) Dirs() []string { return slices.Concat(r.Environment, r.Code) }
 
 // omits reports whether the snapshot of the directory around path leaves that out. A venv inside the user's code has a snapshot of its own.
 func (r *Record) omits(path string) bool {
-	return slices.Contains(r.Live, path) || slices.Contains(r.Environment, path) || jobOutput.MatchString(path) && !job.WithinAny(path, r.Environment)
+	isOutput := jobOutput.MatchString(path) || r.forPBS && pbsOutput.MatchString(path)
+	return slices.Contains(r.Live, path) || slices.Contains(r.Environment, path) || isOutput && !job.WithinAny(path, r.Environment)
 }
 
 // checkSize refuses a huge directory of code as soon as that shows, and names the part that has made it so.

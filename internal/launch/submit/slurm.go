@@ -32,7 +32,8 @@ var (
 
 // marked has sbatch itself say which options the command and its script give, in a trial that submits nothing.
 func (slurm) marked(ctx context.Context, command []string, mark string) (*exec.Cmd, error) {
-	try := func(script []byte) []byte {
+	var script []byte
+	try := func(command []string) []byte {
 		loud := slices.DeleteFunc(slices.Clone(command), func(word string) bool { return word == "--quiet" || word == "-Q" })
 		trial := withOptions(ctx, loud, 1, "--test-only", "--verbose")
 		trial.Stdin = bytes.NewReader(script)
@@ -42,10 +43,10 @@ func (slurm) marked(ctx context.Context, command []string, mark string) (*exec.C
 	if _, err := exec.LookPath(command[0]); err != nil {
 		return nil, err
 	}
-	out, input := try(nil), io.Reader(os.Stdin)
+	out, input := try(command), io.Reader(os.Stdin)
 	if bytes.Contains(out, []byte("Batch script is empty")) { // so it is to come from the input
-		script, _ := io.ReadAll(input)
-		out, input = try(script), bytes.NewReader(script)
+		script, _ = io.ReadAll(input)
+		out, input = try(command), bytes.NewReader(script)
 	}
 	options := map[string]string{}
 	for _, match := range definedOption.FindAllStringSubmatch(string(out), -1) {
@@ -60,19 +61,25 @@ func (slurm) marked(ctx context.Context, command []string, mark string) (*exec.C
 		return nil, errors.New("to submit to another cluster, leave out --clusters, and set SLURM_CLUSTERS to that one cluster's name")
 	}
 
-	comment := options["comment"]
-	marked := strings.TrimSpace(comment + " " + mark)
-	command = slices.Clone(command)
-	for i := 1; i < len(command); i++ { // the last --comment wins
-		option := commentOption.FindString(command[i])
-		switch {
-		case option != "" && command[i] == option+comment && strings.HasSuffix(option, "="):
-			command[i] = option + marked
-		case command[i] == comment && commentOption.MatchString(command[i-1]):
-			command[i] = marked
+	// A later --comment wins, and each part of a heterogeneous job may have one. Only sbatch can tell those from the script's arguments.
+	marked := slices.Clone(command)
+	for i := 1; i < len(command); i++ {
+		if option := commentOption.FindString(command[i]); option == "" {
+			continue
+		} else if !strings.HasSuffix(option, "=") && i+1 < len(command) {
+			i++
 		}
+		trial := slices.Clone(command)
+		trial[i] += " " + mark
+		if !bytes.Contains(try(trial), []byte(mark)) {
+			continue
+		}
+		if strings.Contains(command[i], "\n") { // squeue would show the mark on another line
+			return nil, errors.New("nothing was submitted: give --comment a single line")
+		}
+		marked[i] = trial[i]
 	}
-	c := withOptions(ctx, command, 1, "--comment="+marked)
+	c := withOptions(ctx, marked, 1, "--comment="+strings.TrimSpace(options["comment"]+" "+mark))
 	c.Stdin = input
 	return c, nil
 }

@@ -37,8 +37,11 @@ type Record struct {
 	Environment, Code []string
 	// Live are the paths in those that were left out.
 	Live []string
+	// Editables are the environment's, as software.Editables gives them.
+	Editables map[string]bool
 	// Versions has the snapshot of each directory.
 	Versions map[string]string
+	forPBS   bool
 }
 
 func storeDir() (string, error) {

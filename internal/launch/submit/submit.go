@@ -38,7 +38,7 @@ func Submit(ctx context.Context, r Request) error {
 	if err != nil {
 		return err
 	}
-	record, err := choose(r.Software, r.Excluded)
+	record, err := choose(s, r.Software, r.Excluded)
 	if err != nil {
 		return err
 	}
@@ -70,8 +70,8 @@ func Submit(ctx context.Context, r Request) error {
 	}
 	ended := make(chan error, 1)
 	go func() { ended <- command.Wait() }()
-	// With an option such as --wait, the command lasts as long as the job.
-	for pause := time.Second; ; pause *= 2 {
+	// With an option such as --wait, the command lasts as long as the job, which may soon replace its mark.
+	for pause := time.Second / 8; ; pause *= 2 {
 		select {
 		case failure := <-ended:
 			err := noteQueued(context.WithoutCancel(ctx), s, file)
