@@ -979,3 +979,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-listing-omits-storage-that-root-lacks`](site-listing-omits-storage-that-root-lacks.md) | A listing above storage omits a mount that the root node lacks |
 | fixed | [`output-then-rollback-mixes`](output-then-rollback-mixes.md) | A directory that has gained a name, and is later swapped and put back during a read, gives the other version's bytes |
 | open | [`copies-above-input-spend-fetches`](copies-above-input-spend-fetches.md) | Copies into a directory above the input use up its fetches, and fail saves |
+| fixed | [`submit-runs-live-code`](submit-runs-live-code.md) | Frozen code ran live by a symlink, under a profiler, or after its editable install had gone |
+| fixed | [`submit-marks-wrong-comment`](submit-marks-wrong-comment.md) | `treecache submit` left a heterogeneous job with no mark, or put the mark in a script's argument |
+| fixed | [`refused-storage-that-root-lacks`](refused-storage-that-root-lacks.md) | Refused storage, or a nested automount, that the root node lacks looked empty |
+| fixed | [`site-unknown-user-fails-plain-job`](site-unknown-user-fails-plain-job.md) | A job that never used the cache failed if its first node could not look up its user |

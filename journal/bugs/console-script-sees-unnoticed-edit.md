@@ -25,3 +25,4 @@ The script of this case now starts its child by the full path, which still shows
 **Test.** The script, expected to fail. With `CONTROL=1` it gives `--in-place`, and is right.
 
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.
+After the stand-ins came, another (a model) agrees by running. A child that was started by name ran the frozen code, but not once the rank had activated the environment again, or if the environment's path had both `'` and `$`.
