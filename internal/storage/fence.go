@@ -30,7 +30,7 @@ type Fence struct {
 // NewFence compares this machine's mounts with the planner's. encoded is the Pinned of the job's Config.
 func NewFence(items view.Items, encoded []byte) Fence {
 	table, _ := readMounts() // then none is known
-	return decodePinned(encoded).description.fence(items, table)
+	return decodePinned(encoded).fence(items, table)
 }
 
 func (d description) fence(items view.Items, table mountTable) Fence {
