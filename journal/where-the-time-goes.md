@@ -67,3 +67,8 @@ While software loaded, the median share taken was 40% in the last tenth of the m
 So machines mostly **waited**, and the cure is in how they coordinate: 375 of the 546 s pass with 498 machines idle. Work on a node's cores, or on the root's queue, changes little here until those two are done.
 
 Two smaller finds. The root had 507 connections, one to nearly every node. And the launch first told the user to expect a wait of 26 minutes, and then of 8, for one that took 6.
+
+## With several readers
+
+**The question for a cluster:** with `--readers`, and the software loaded during the hold, does the main job reach storage's limit once the root's link is out of the way, and what is slow then?
+On one machine all nodes share the cores that compute and carry the bytes. The fewest machines that can keep 200 GB with room to spare are about 40.
