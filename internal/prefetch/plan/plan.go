@@ -33,8 +33,8 @@ import (
 // workers is how many guesses wait for their items at a time.
 const workers = 32
 
-// mostInputDirs is how many directories of input a plan keeps, at about 1 kB each. A data set may have one for each sample.
-const mostInputDirs = 1 << 15
+// A plan keeps one directory of input, at about 1 kB, for each memoryPerDir of the job's. A data set may have one for each sample.
+const memoryPerDir = 64 << 10
 
 // Config is what a plan is made from.
 type Config struct {
@@ -93,7 +93,7 @@ func New(ctx context.Context, tree view.Node, c Config) *Plan {
 	for i := range p.pipes {
 		p.pipes[i] = newPipe(c.Budget, c.Fillers)
 	}
-	p.inputRoom.Store(mostInputDirs)
+	p.inputRoom.Store(c.Memory / memoryPerDir)
 	p.top = &directory{Node: tree, plan: p, path: "/", habits: new(habits)}
 	p.imports = imports.NewFollower(importTree{p}, p.code)
 	return p
