@@ -86,15 +86,16 @@ func isEnvironment(d *directory) bool { return slices.ContainsFunc(job.Environme
 
 // next takes a batch off the lists, or none if there is no room for more.
 func (s *securing) next() (batch []item.Key) {
-	r, from := s.root, &s.dirs
+	r, from, count := s.root, &s.dirs, int64(securedAtOnce)
 	if len(s.dirs) == 0 || s.names > mostSecuredNames {
 		from = &s.content
 		// Content that the caches cannot keep would cost a fetch for nothing, or cost the input its room.
-		if s.bytes.Load() > min(r.keepable()/5, mostSecuredBytes) || r.fetchedBytes.Load() > r.keepable() || r.Peers.Crowded() {
+		count = min(count, (min(r.keepable()/5, mostSecuredBytes)-s.bytes.Load())/item.ChunkSize)
+		if count <= 0 || r.fetchedBytes.Load() > r.keepable() || r.Peers.Crowded() {
 			return nil
 		}
 	}
-	left := max(len(*from)-securedAtOnce, 0)
+	left := max(len(*from)-int(count), 0)
 	*from, batch = (*from)[:left], slices.Clone((*from)[left:])
 	for _, key := range batch {
 		s.underWay.Store(key.Path, nil)

@@ -66,6 +66,6 @@ func TestSecuringLeavesFullCachesAndFewFetchesAlone(t *testing.T) {
 func TestSecuringTakesAFifthOfWhatCachesKeep(t *testing.T) {
 	withEnvironment(t, func(f *fake) { f.root.meanRoom.Store(64 << 20) }, func(f *fake) {
 		time.Sleep(time.Hour)
-		assert.InDelta(t, f.root.keepable()/5/item.ChunkSize, f.chunkFetches(), securedAtOnce)
+		assert.InDelta(t, f.root.keepable()/5/item.ChunkSize, f.chunkFetches(), 1)
 	})
 }

@@ -230,7 +230,7 @@ func TestDemandsThatHangInOneDirectoryLeaveOthersTheirTurnHoweverManyTheyAre(t *
 
 func TestGuessesGoOnPastCallsThatHangWhileStorageAnswersOthers(t *testing.T) {
 	w := worldOf(40, 64, roomy)
-	require.Equal(t, 40, w.fill(item.Ahead, item.EntryOf("/f")))
+	require.Equal(t, 40, w.fill(item.Ahead, small))
 	w.pass(hangTime)
 	w.leave(w.add(item.Demand, small))
 	require.Equal(t, 16, w.fill(item.Ahead, small))
@@ -268,6 +268,30 @@ func TestChecksLeaveRoomForContentAndGoByStoragesDistance(t *testing.T) {
 				w.addCall(&Call{Key: item.StatOf("/d/f"), Urgency: u, Check: true})
 			}
 			assert.Len(t, w.started, c.want, c)
+		}
+	}
+}
+
+// The large directory's checks take turns, and come first in one case and last in the other.
+func TestChecksKeepStorageFullAndGoInOrderAroundALargeDirectory(t *testing.T) {
+	const many, large, atOnce = 1000, 40, 24
+	for _, from := range []int{0, many} {
+		w := worldOf(32, 32, roomy)
+		var ofLarge, others []*Call
+		for i := range many + large {
+			dir, list := fmt.Sprint("/", i), &others
+			if from <= i && i < from+large {
+				dir, list = "/large", &ofLarge
+			}
+			*list = append(*list, w.serve(&Call{Key: item.StatOf(dir + "/f"), Urgency: item.Ahead, Check: true, Exclusive: true}, time.Millisecond, func() {}))
+		}
+		began := w.now
+		w.pass(time.Second)
+		require.Len(t, w.started, many+large)
+		assert.True(t, slices.IsSortedFunc(others, func(a, b *Call) int { return a.Admitted.Compare(b.Admitted) }))
+		assert.LessOrEqual(t, others[many-1].Admitted.Sub(began), (many+large)/atOnce*time.Millisecond)
+		for i := 1; i < large; i++ {
+			assert.Equal(t, time.Millisecond, ofLarge[i].Admitted.Sub(ofLarge[i-1].Admitted))
 		}
 	}
 }
