@@ -46,7 +46,7 @@ Hosts are shuffled first, since a dead rack would otherwise hold all the heads. 
 - **A head that is late** by a second has the next host started beside it, and the first to be up gets the branch.
 - **A head that is lost,** or silent for 4 s, is replaced by the next host. That costs its parent two more commands, whatever the branch's size. The new spawner attaches to the running agents, which repeat their state.
 - **A host that has been ready gets no second agent.** After a reboot, that one would hide the loss of its ranks' mount.
-- **A head whose `ssh` reaches nobody** reports none of its hosts as lost, and is replaced.
+- **A head whose `ssh` reaches nobody** reports none of its hosts as lost, and is replaced: [after 10 s](bugs/head-hangs-or-dies-at-start.md), if it hangs.
 - **Whether hosts can reach each other** is tried on 8 pairs before a job is dealt. If they cannot, the launcher starts all itself. It refuses a job that its limits on files and processes would not hold, or that has over 9,000 hosts.
 
 ### What failed
@@ -82,5 +82,4 @@ No PBS server was run, and no real job was large enough for branches of 50.
 ## What is left
 
 - Under Slurm, `srun` itself has a connection to each host. So has the user's own.
-- A head whose `ssh` to all others hangs, and does not fail, is not replaced. The launch goes on without its branch.
 - Every host's lines still end at the launcher, though it has a connection to only a few.

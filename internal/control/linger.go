@@ -15,8 +15,6 @@ const (
 	lingerRound = 250 * time.Millisecond
 	// longestSilence is how long a host that may have ranks is waited for. Slurm gives a node up after as long.
 	longestSilence = 5 * time.Minute
-	// returnTime is how long one that refuses calls is, since a site's listener may be being replaced.
-	returnTime = 3 * time.Second
 )
 
 // A standing says whether a host needs the others.
@@ -35,6 +33,8 @@ type Watch struct {
 	IsAttended, IsDismissed func() bool
 	// Grace is how long the host counts as busy after its last rank, which may have started one elsewhere.
 	Grace time.Duration
+	// Return is how long a host that refuses calls is waited for.
+	Return time.Duration
 }
 
 // Linger is called once, when this host has lost its launcher. It returns when no host needs this one, or ctx has ended.
@@ -113,6 +113,6 @@ func (l *lingering) needy(ctx context.Context, places []int) []int {
 			l.silentSince[place] = l.awake
 		}
 		silence := l.awake - l.silentSince[place]
-		return silence >= longestSilence || a.Presence == Gone && silence >= returnTime
+		return silence >= longestSilence || a.Presence == Gone && silence >= l.Return
 	})
 }

@@ -20,6 +20,9 @@ import (
 // dialTime is how long a real Dial waits for a host that is down.
 const dialTime = 2500 * time.Millisecond
 
+// returnTime is a Watch.Return.
+const returnTime = 3 * time.Second
+
 // A pipe is one end of a Conn in memory. Each end sends at most one value.
 type pipe struct {
 	in, out chan any
@@ -271,7 +274,7 @@ func TestNoHostLeavesBeforeTheLastRankHasEnded(t *testing.T) {
 					if isSaving(place, isAttended) || isSaving(place, isSilent) {
 						time.Sleep(time.Until(saved))
 					}
-					return Watch{IsAttended: always(false), IsDismissed: always(false)}, !left[place].Load()
+					return Watch{IsAttended: always(false), IsDismissed: always(false), Return: returnTime}, !left[place].Load()
 				})
 				latest := saved.Add(time.Second)
 				if len(c.gone) > 0 || c.since == isSilent {
@@ -289,13 +292,14 @@ func TestNoHostLeavesBeforeTheLastRankHasEnded(t *testing.T) {
 func TestHowLongHostsStayForOneThatNeverLingers(t *testing.T) {
 	const grace = 3 * time.Second
 	for name, c := range map[string]struct {
-		shows Presence
-		want  time.Duration
+		shows      Presence
+		back, want time.Duration
 	}{
-		"it is down":   {Down, grace + longestSilence},
-		"it is paused": {Stalled, grace + longestSilence},
-		"it has ended": {Gone, grace + returnTime},
-		"it believes in a launcher that has left": {Present, grace},
+		"it is down":               {Down, 0, grace + longestSilence},
+		"it is paused":             {Stalled, 0, grace + longestSilence},
+		"it has ended":             {Gone, 0, grace},
+		"it may be being replaced": {Gone, returnTime, grace + returnTime},
+		"it believes in a launcher that has left": {Present, 0, grace},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, odd := range lingerOrder(2) {
@@ -307,7 +311,7 @@ func TestHowLongHostsStayForOneThatNeverLingers(t *testing.T) {
 						return Present
 					})
 					began := time.Now()
-					n.trees[1-odd].Linger(t.Context(), Watch{always(false), always(true), grace})
+					n.trees[1-odd].Linger(t.Context(), Watch{always(false), always(true), grace, c.back})
 					assert.GreaterOrEqual(t, time.Since(began), c.want)
 					assert.LessOrEqual(t, time.Since(began), c.want+c.want/10+time.Second)
 				})
@@ -338,7 +342,7 @@ func TestThousandsOfHostsLeaveWithNoneCallingMany(t *testing.T) {
 			return Present
 		})
 		began := time.Now()
-		for _, when := range n.linger(t, left, func(int) (Watch, bool) { return Watch{always(false), always(true), lingerRound}, true }) {
+		for _, when := range n.linger(t, left, func(int) (Watch, bool) { return Watch{always(false), always(true), lingerRound, 0}, true }) {
 			require.WithinRange(t, when, began, began.Add(time.Second))
 		}
 		for place := range hosts {

@@ -258,7 +258,7 @@ func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 		}
 		defer cancel()
 		<-a.launcher.Alone.Done()
-		w := control.Watch{IsAttended: a.launcher.IsAttended, IsDismissed: a.launcher.IsDismissed}
+		w := control.Watch{IsAttended: a.launcher.IsAttended, IsDismissed: a.launcher.IsDismissed, Return: agentsReturn}
 		if tree.Hosts > 1 {
 			w.Grace = lingerGrace
 		}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/contact"
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/hosts"
@@ -47,11 +48,11 @@ const (
 	lost stage = "lost"
 )
 
-// These scripts are given the launch's directory. The second attaches to the host's agent, which may
-// just be starting, and begins with the line $1. If there is no agent, it runs the remaining arguments.
+// These scripts are given the launch's directory. The second attaches to the host's agent, whose shell may
+// still be fetching the program, and begins with the line $1. If there is no agent, it runs the remaining arguments.
 var (
 	spawnScript  = `cd /; ` + wrap.IsOwn("$0") + ` && exec "$0/` + wrap.ProgramName + `" ` + BranchCommand + ` "$0"`
-	attachScript = `cd /; [ -S "$0/` + contact.Socket + `" ] || { [ -d "$0" ] && sleep 2; }; ` +
+	attachScript = `cd /; n=0; while ` + wrap.IsOwn("$0") + ` && [ $((n += 1)) -le 120 ]; do [ -S "$0/` + contact.Socket + `" ] && break; sleep 1; done; ` +
 		wrap.IsOwn("$0") + ` && echo "$1" && exec "$0/` + wrap.ProgramName + `" ` + RejoinCommand + ` "$0" attach; shift; exec "$@"`
 )
 
@@ -91,7 +92,7 @@ type spawner struct {
 	held     []string
 }
 
-// Spawn runs a spawner until its agents have ended, or nobody reads its output.
+// Spawn runs a spawner until its agents have ended, nobody reads its output, or it has been too long without reaching any host.
 func Spawn(dir string, input io.Reader, output io.Writer) error {
 	w := &spawner{heard: map[string]stage{}}
 	w.open = func(ctx context.Context, on hosts.Target, argv []string) (io.WriteCloser, io.Reader) {
@@ -113,6 +114,11 @@ func (w *spawner) serve(dir string, input io.Reader, output io.Writer) error {
 			w.output(tagOf(dir).line(message{stage: alive}))
 		}
 	}()
+	go func() { // if its shells hang, another head may do better
+		if !control.Await(firstMissed*aliveEvery, w.hasReached) {
+			cancel()
+		}
+	}()
 	first := json.NewDecoder(input)
 	if err := first.Decode(&w.branch); err != nil {
 		return err
@@ -123,6 +129,12 @@ func (w *spawner) serve(dir string, input io.Reader, output io.Writer) error {
 	}()
 	w.reach(ctx, deal(w.Members, mostLeaves, mostLeaves))
 	return nil
+}
+
+func (w *spawner) hasReached() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.canReach
 }
 
 // deal gives each of members a branch of its own or, if they are more than leaves, deals them into at most so many branches.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -174,12 +176,13 @@ func TestAHeadThatDiesDuringTheStartCostsOnlyItself(t *testing.T) {
 }
 
 func TestAHeadWhoseShellReachesNobodyIsReplaced(t *testing.T) {
-	m := &mockHosts{login: login, refuses: func(from string) bool { return from == topHead }}
-	simulate(t, branchedHosts, m, func(t *testing.T, l *mockLaunch) {
-		l.start(t, branchedHosts)
-		assert.Zero(t, l.count(lost))
-		l.stop(t)
-	})
+	for _, m := range []*mockHosts{{login: login, refusing: topHead}, {login: login, hanging: topHead}, {login: login, hanging: lowerHead}} {
+		simulate(t, branchedHosts, m, func(t *testing.T, l *mockLaunch) {
+			assert.Less(t, l.start(t, branchedHosts), lateWait)
+			assert.Zero(t, l.count(lost))
+			l.stop(t)
+		})
+	}
 }
 
 func TestAHostThatHasLostAReadyAgentGetsNoOther(t *testing.T) {
@@ -200,4 +203,14 @@ func TestSlowLoginsAddFewCommands(t *testing.T) {
 		l.stop(t)
 		assert.LessOrEqual(t, l.get("launcher").mostCommands, 4*launchersBranches)
 	})
+}
+
+func TestANewSpawnerOutwaitsAShellThatIsStillFetchingTheProgram(t *testing.T) {
+	dir := t.TempDir() + "/launch"
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	// That shell gives up after twenty waits.
+	const sleep = `sleep() { [ $((waits += 1)) -lt 20 ] || rmdir "$0"; }; `
+	output, err := exec.Command("/bin/sh", "-c", sleep+attachScript, dir, "attached", "echo", "started afresh").CombinedOutput()
+	assert.NoError(t, err)
+	assert.Equal(t, "started afresh\n", string(output))
 }

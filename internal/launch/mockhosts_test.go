@@ -23,8 +23,8 @@ import (
 type mockHosts struct {
 	// Each login takes login, and one in a hundred takes late more.
 	login, late time.Duration
-	// refuses reports whether ssh fails at once on a host.
-	refuses func(from string) bool
+	// On the host called refusing ssh fails at once, and on the one called hanging it never says anything.
+	refusing, hanging string
 
 	mu    sync.Mutex // guards the rest
 	hosts map[string]*mockHost
@@ -105,7 +105,10 @@ func (m *mockHosts) openFrom(world context.Context, from string) func(context.Co
 			}
 		})
 		go func() {
-			if m.refuses == nil || !m.refuses(from) {
+			if from == m.hanging {
+				return
+			}
+			if from != m.refusing {
 				time.Sleep(m.login + m.lateness(on.Name, argv))
 				if !isCut() {
 					m.run(world, on.Name, argv, input, link{toOutput, isCut}, end)

@@ -16,8 +16,12 @@ import (
 
 // A launch's agents form a control.Tree by way of their relays. A site's listeners form one too, for the end of the job.
 
-// lingerGrace is the control.Watch.Grace of agents, if there are several.
-const lingerGrace = 3 * time.Second
+const (
+	// lingerGrace is the control.Watch.Grace of agents, if there are several. Flux gives them 5 s to end.
+	lingerGrace = 3 * time.Second
+	// These are control.Watch.Return. A listener that dies is replaced. An agent is not, and is only asked twice.
+	listenersReturn, agentsReturn = 3 * time.Second, time.Millisecond
+)
 
 // dialAgent returns a control.Tree.Dial.
 func dialAgent(network listener.Network, pass string, relayOf func(place int) string) func(context.Context, int) (control.Conn, error) {
@@ -79,6 +83,6 @@ func (s *server) outlastRanks(killWait time.Duration) {
 	if len(agentDirs()) > 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), killWait)
 		defer cancel()
-		s.tree.Linger(ctx, control.Watch{IsAttended: never, IsDismissed: never})
+		s.tree.Linger(ctx, control.Watch{IsAttended: never, IsDismissed: never, Return: listenersReturn})
 	}
 }

@@ -361,6 +361,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-log-blocks-handover`](review-log-blocks-handover.md) | A root whose mount hung never handed over, if its log was on that mount |
 | fixed | [`scale-silent-rack-stalls-root`](scale-silent-rack-stalls-root.md) | When a rack went silent, the root stopped fetching for seconds at a time |
 | fixed | [`scale-one-dead-node-third-pass`](scale-one-dead-node-third-pass.md) | One dead node made the third pass over a large input fail on every other node |
+| fixed | [`head-hangs-or-dies-at-start`](head-hangs-or-dies-at-start.md) | A right job failed if a head's `ssh` hung, or if a head was lost while its hosts fetched the program |
 | fixed | [`run-outwaits-down-hosts`](run-outwaits-down-hosts.md) | A run on a running cache had no verdict in time if a hundred hosts were down |
 | fixed | [`cut-at-cancel-ends-cache-under-rank`](cut-at-cancel-ends-cache-under-rank.md) | If a rank's host was cut off as its job was cancelled, the other hosts left under it when it came back |
 | fixed | [`scale-9600-silent-idle-hosts-fail-job`](scale-9600-silent-idle-hosts-fail-job.md) | 257 silent hosts failed a right job, though they had never had a rank |
@@ -438,6 +439,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`proof4-relative-pythonpath-advice`](proof4-relative-pythonpath-advice.md) | The launch suggested a flag for a relative `PYTHONPATH` that did not cache it |
 | fixed | [`launch4-child-holds-job`](launch4-child-holds-job.md) | A daemon that outlives its Slurm job holds the nodes for 30 s, and leaves dead mounts |
 | fixed | [`last4-prefix-stays-temporary`](last4-prefix-stays-temporary.md) | After a step had left a child, each later `start` in that shell got a temporary prefix |
+| fixed | [`flux-kills-lingering-agents`](flux-kills-lingering-agents.md) | If a Flux script did not call `stop`, hosts other than its own kept a dead mount |
 
 ## 12. Limits that the documents admit
 

@@ -100,3 +100,20 @@ func TestEveryLiveHostGetsOneAgentThoughEachStepHasLateTasks(t *testing.T) {
 		})
 	}
 }
+
+func TestAStepStartsNoSpareBeforeItsFirstAnswerOrWhileAnswersKeepComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRoll([]string{"a", "b", "c", "d"})
+		r.Spare = func(spare *Roll, _ []string) { t.Error("a spare was started on", spare.Hosts) }
+		go func() {
+			defer close(r.Answers)
+			time.Sleep(3 * rollWait)
+			for _, host := range r.Hosts {
+				time.Sleep(rollWait * 2 / 3)
+				r.Answers <- host
+			}
+		}()
+		assert.Equal(t, r.Hosts, r.Call())
+		assert.True(t, <-r.Complete)
+	})
+}
