@@ -22,6 +22,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // adviseSnapshots returns no advice unless saved snapshots would be of much help to the job of r.
@@ -30,7 +31,7 @@ func (s *session) adviseSnapshots(ctx context.Context, running runningJob, r sta
 	if r.IsLarge() {
 		keys = fetchedBy(ctx, running)
 	}
-	advice, _ := memory.Within(lookLimit, func() (status.SnapshotAdvice, error) {
+	advice, _ := timed.Call(lookLimit, func() (status.SnapshotAdvice, error) {
 		var reasons, saves, flags []string
 		environments := s.found.Savable(func(dir string) bool { return r.WhySave(dir, keys) != "" })
 		input := s.found.SavableInput(func(dir string) bool { return r.WhySaveInput(dir, keys) != "" })

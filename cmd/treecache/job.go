@@ -14,13 +14,13 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"kestrel.example/treecache/internal/image"
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/prefetch/imports"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // plan makes the Spec of a job on nodes whose ranks will run command (nil if it
@@ -214,7 +214,7 @@ func (f *jobFlags) checkInstalls(spec *job.Spec, saved image.Info, files *storag
 	for _, name := range strings.Fields("PYTHONPATH R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB") {
 		searched = append(searched, filepath.SplitList(os.Getenv(name))...)
 	}
-	changed, _ := memory.Within(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
+	changed, _ := timed.Call(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
 		return saved.Installed(used, searched, files.List), nil
 	})
 	holds := func(e job.Environment) bool { return job.Holds(saved.Dir, e.Dirs...) }

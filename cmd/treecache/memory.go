@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 func init() {
@@ -118,7 +119,7 @@ func centreSnapshots(spec *job.Spec, mounts storage.Mounts) (versions []string) 
 	var all sync.WaitGroup
 	for i, file := range files {
 		all.Go(func() {
-			described[i], failures[i] = memory.Within(memory.Patience(spec), func() (description, error) {
+			described[i], failures[i] = timed.Call(memory.Patience(spec), func() (description, error) {
 				version, info, err := describeSnapshot(file)
 				return description{version, info}, err
 			})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // showProgress tells the user what the start of the job under state is waiting
@@ -12,12 +13,7 @@ import (
 func showProgress(ctx context.Context, state string) {
 	const longestGap = 10 * time.Second
 	warned := false
-	for gap := time.Second; ; gap = min(2*gap, longestGap) {
-		select {
-		case <-time.After(gap):
-		case <-ctx.Done():
-			return
-		}
+	for gap := time.Second; timed.Sleep(ctx, gap) == nil; gap = min(2*gap, longestGap) {
 		s, err := supervisor.Summary(ctx, state)
 		if err != nil || ctx.Err() != nil {
 			continue

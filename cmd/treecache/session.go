@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/image"
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A session is a job that one command both starts and ends: `run`, `local`, or `start` until `stop`.
@@ -95,7 +95,7 @@ func (s *session) changed(ctx context.Context, running runningJob) []string {
 		return nil
 	}
 	fetched := fetchedBy(ctx, running)
-	files, _ := memory.Within(lookLimit, func() ([]string, error) { return s.found.Changed(fetched), nil })
+	files, _ := timed.Call(lookLimit, func() ([]string, error) { return s.found.Changed(fetched), nil })
 	return files
 }
 

@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/cache/health"
 	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -173,10 +174,8 @@ func (n *node) raceForMount(races *mountRaces, point string) {
 		}
 	}()
 	from, finished := n.mark(), func() bool { return answered.Err() != nil }
-	select {
-	case <-answered.Done():
+	if timed.Wait(answered.Done(), stuckAfter) {
 		return
-	case <-time.After(stuckAfter):
 	}
 	races.addLate(1, n.ledger.SetEligible)
 	defer races.addLate(-1, n.ledger.SetEligible)

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"time"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -97,18 +96,4 @@ func PlacesWhere(hosts int, match func(place int) bool) (p Places) {
 func (p Places) Has(place int) bool {
 	passed, _ := slices.BinarySearch(p, place+1)
 	return passed%2 == 1
-}
-
-// Tick is how often a condition is looked at. To look at every host for every message would be quadratic.
-const Tick = 5 * time.Millisecond
-
-// Await reports whether done becomes true within limit. It leaves out the time for which this process is stopped.
-func Await(limit time.Duration, done func() bool) bool {
-	for ; !done(); limit -= Tick {
-		if limit <= 0 {
-			return false
-		}
-		time.Sleep(Tick)
-	}
-	return true
 }

@@ -15,12 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/contact"
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/wrap"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // With ssh or flux exec, each host needs a process, a thread and three descriptors on the machine that starts it. So the launcher
@@ -115,7 +115,7 @@ func (w *spawner) serve(dir string, input io.Reader, output io.Writer) error {
 		}
 	}()
 	go func() { // if its shells hang, another head may do better
-		if !control.Await(firstMissed*aliveEvery, w.hasReached) {
+		if !timed.Poll(firstMissed*aliveEvery, w.hasReached) {
 			cancel()
 		}
 	}()

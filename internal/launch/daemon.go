@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // `treecache start` must return while its launcher lives on. So it runs itself again as a
@@ -80,11 +81,7 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	}
 	// A scheduler's signal is for the script, which may catch it and launch a last step.
 	for waiting := inJob; waiting && !f.StopAsked(); {
-		select {
-		case <-over:
-			waiting = false
-		case <-time.After(stopPoll):
-		}
+		waiting = !timed.Wait(over, stopPoll)
 	}
 	return func(result error) error {
 		word := wrap.Succeeded

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/contact"
 	"kestrel.example/treecache/internal/launch/wrap"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // leftoverWait is how long ranks get to end after the command that launched them, which may just have killed them.
@@ -48,9 +49,7 @@ func (f *Fleet) Leave() error {
 
 func (f *Fleet) leave(patience time.Duration) error {
 	f.dismiss(control.AfterRanks)
-	select {
-	case <-f.ended:
-	case <-time.After(patience):
+	if !timed.Wait(f.ended, patience) {
 		f.notify("the cache goes on until its ranks have ended")
 	}
 	return f.conclude()
@@ -58,7 +57,7 @@ func (f *Fleet) leave(patience time.Duration) error {
 
 // awaitLeftovers gives running ranks a moment to end. It reports whether they have, or the job has failed.
 func (f *Fleet) awaitLeftovers() bool {
-	return control.Await(leftoverWait, func() bool { return f.desk.IsHarmed() || !f.desk.HasRanks() })
+	return timed.Poll(leftoverWait, func() bool { return f.desk.IsHarmed() || !f.desk.HasRanks() })
 }
 
 // dismiss gives every agent its last orders.
@@ -70,7 +69,7 @@ func (f *Fleet) dismiss(ending control.Ending) {
 
 // awaitAgents gives those that have been told to end the time to clean up.
 func (f *Fleet) awaitAgents() {
-	control.Await(stopTime, func() bool { return isClosed(f.ended) || f.desk.AwaitsOnlyTheDead() })
+	timed.Poll(stopTime, func() bool { return timed.IsClosed(f.ended) || f.desk.AwaitsOnlyTheDead() })
 	f.kill()
 	<-f.ended
 }

@@ -28,6 +28,7 @@ import (
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/supervisor/resident"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -258,12 +259,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 // A hold takes as long as its data does, and the root itself ends one that has stalled.
 func (f *Fleet) excuseHold(ctx context.Context, timer *time.Timer, limit time.Duration) {
 	const looks = 8 // so that a change of root can spoil several
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(limit / looks):
-		}
+	for timed.Sleep(ctx, limit/looks) == nil {
 		if s, err := f.Summary(ctx); err == nil && s.Storage.Holding > 0 {
 			timer.Reset(limit)
 		}
@@ -303,10 +299,8 @@ func (f *Fleet) await(ctx context.Context, goal stage) error {
 		if done || err != nil {
 			return err
 		}
-		select {
-		case <-f.stopping:
+		if timed.Wait(f.stopping, pollEvery) {
 			return context.Canceled
-		case <-time.After(pollEvery):
 		}
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -117,7 +118,7 @@ func (s *server) killAgents() {
 	for agent, dir := range s.running.Range {
 		_ = agent.(*os.Process).Kill() // it may have ended
 		clearing.Go(func() {
-			control.Await(dyingTime, func() bool {
+			timed.Poll(dyingTime, func() bool {
 				scratch.Discard(dir.(string))
 				return owned.Private(dir.(string)) != nil
 			})
@@ -305,7 +306,7 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 			failure = errors.New(m.detail)
 		case m.stage == ready:
 			serving = true
-		case m.stage == harmed && r.Lasting && serving && !isClosed(s.over):
+		case m.stage == harmed && r.Lasting && serving && !timed.IsClosed(s.over):
 			_ = rpc.EndJob(m.detail) // with no site helper, the job is ending anyway
 		case !isMessage:
 			if logged++; logged > maxLogLines {

@@ -17,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/site/listener"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // Ranks may begin on every host at once. So a host asks for the job's own cache by way of its parent in a
@@ -86,7 +87,7 @@ func (o *ownStart) endStarter(kill func()) {
 // await returns what has been decided, which find may bring about. It returns nil rather than keep a caller waiting for too long.
 func (o *ownStart) await(calls *singleflight.Group, find func() error) ([]byte, error) {
 	var err error
-	if !isClosed(o.known) {
+	if !timed.IsClosed(o.known) {
 		select {
 		case <-o.known:
 		case found := <-calls.DoChan("", func() (any, error) { return nil, find() }):
@@ -94,19 +95,10 @@ func (o *ownStart) await(calls *singleflight.Group, find func() error) ([]byte, 
 		case <-time.After(listener.AnswerTime / 2):
 		}
 	}
-	if isClosed(o.known) {
+	if timed.IsClosed(o.known) {
 		return o.decided, nil
 	}
 	return nil, err
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 // askUp goes by the first upper that answers. It moves the silent ones last, and a voter that fails or is slow.

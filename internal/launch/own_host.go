@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // mostFailures is how often a host fails to join before that ends the job, if a call waits there.
@@ -73,14 +74,9 @@ func seeksProgram(thread int) bool {
 	if !found || filepath.Base(file) != filepath.Base(wrap.ProgramName) {
 		return false
 	}
-	result := make(chan error, 1)
-	go func() { result <- syscall.Stat(file, new(syscall.Stat_t)) }()
-	select {
-	case err := <-result:
-		return errors.Is(err, syscall.ENOENT)
-	case <-time.After(listener.AnswerTime): // this host's storage may have stalled
-		return false
-	}
+	// This host's storage may have stalled.
+	_, err := timed.Call(listener.AnswerTime, func() (any, error) { return nil, syscall.Stat(file, new(syscall.Stat_t)) })
+	return errors.Is(err, syscall.ENOENT)
 }
 
 // untilOutvoted returns the input of the agent in dir, which ends if this host learns that another starter's cache has been decided.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // On busy storage a starter may plan for longer than a call may wait. So long as storage answers it, it keeps
@@ -29,12 +30,8 @@ const (
 func followPlanning(ctx context.Context, progressed func()) {
 	ctx, cancel := context.WithTimeout(ctx, longestPlan)
 	defer cancel()
-	for before := ownCalls(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(rpc.Tick):
-		}
+	before := ownCalls()
+	for timed.Sleep(ctx, rpc.Tick) == nil {
 		now := ownCalls()
 		if !slices.ContainsFunc(now, func(call rpc.Process) bool { return slices.Contains(before, call) }) {
 			progressed()

@@ -20,6 +20,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/hosts"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // These tests run the real launcher. Its ssh and srun are this test program, of which each process plays all the hosts behind it.
@@ -163,7 +164,7 @@ func watchUsage() (most func() usage) {
 	done, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(ended)
-		for ; !isClosed(done); time.Sleep(20 * time.Millisecond) {
+		for ; !timed.IsClosed(done); time.Sleep(20 * time.Millisecond) {
 			now := usageNow()
 			peak = usage{max(peak.threads, now.threads), max(peak.processes, now.processes), max(peak.descriptors, now.descriptors)}
 		}

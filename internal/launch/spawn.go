@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/launch/hosts"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -132,7 +133,7 @@ func (f *Fleet) hearState(m message, pieces *control.Pieces) {
 	}
 }
 
-func (f *Fleet) isStopping() bool { return isClosed(f.stopping) }
+func (f *Fleet) isStopping() bool { return timed.IsClosed(f.stopping) }
 
 // forward shows the user what a host has said.
 func (f *Fleet) forward(line string) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A directory that has gained a name, and is later moved and put back, has the stamps of one whose times or mode were set.
@@ -52,7 +53,7 @@ func (k *wayCheck) noteDoubt(ctx context.Context, d *wayDir, parent *handle, st 
 	}
 	// Whatever storage's clock says, it soon gives this stamp no more.
 	until := earlier(k.latest(m, st.Ctime), time.Now().Add(m.coarseness(st.Ctime)+jiffy))
-	if err := sleep(ctx, time.Until(until)); err != nil {
+	if err := timed.Sleep(ctx, time.Until(until)); err != nil {
 		return err
 	}
 	// A move stamps the parent too, but the check's own look at that may have come before it.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // hugeDirectory is the st_size above which a directory is not listed just to
@@ -192,7 +193,7 @@ func (q *entryCall) find() (*handle, error) {
 	}
 	if q.Listed == nil && q.dir != nil {
 		if wait := q.unsettled(q.dir); wait > 0 {
-			if err := sleep(q.ctx, wait); err != nil {
+			if err := timed.Sleep(q.ctx, wait); err != nil {
 				return nil, err
 			}
 		}

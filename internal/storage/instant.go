@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -257,17 +258,8 @@ func AwaitClock(ctx context.Context, t time.Time) error {
 		if !time.Unix(now.Unix()).Before(t) {
 			return nil
 		}
-		if err := sleep(ctx, max(time.Until(t), time.Millisecond)); err != nil {
+		if err := timed.Sleep(ctx, max(time.Until(t), time.Millisecond)); err != nil {
 			return err
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

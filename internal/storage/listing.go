@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // namesPerOp is how many names count as one storage operation.
@@ -211,9 +212,9 @@ func (l *lister) leaveToRetryPage() error {
 	}
 	l.unanswered = false
 	if l.repeats == 1 {
-		return sleep(l.ctx, l.patience/10)
+		return timed.Sleep(l.ctx, l.patience/10)
 	}
-	return sleep(l.ctx, l.patience) // so that a short outage is over
+	return timed.Sleep(l.ctx, l.patience) // so that a short outage is over
 }
 
 // pageCame gives the next page that fails a patience of its own.

@@ -20,6 +20,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/symlinks"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -187,10 +188,7 @@ func forEachInTime(n int, do func(i int)) {
 		}
 		all.Wait()
 	}()
-	select {
-	case <-done:
-	case <-time.After(pinLimit):
-	}
+	timed.Wait(done, pinLimit)
 }
 
 // FlawedMounts returns this machine's mounts with the flaws that Take has found in them, if it has found any.

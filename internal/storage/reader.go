@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -255,7 +256,7 @@ func (c *call) backOff(failure error) bool {
 	}
 	c.backoff = min(max(2*c.backoff, firstBackoff), longestBackoff)
 	c.paused += c.backoff
-	return time.Now().Before(end) && sleep(c.ctx, c.backoff) == nil
+	return time.Now().Before(end) && timed.Sleep(c.ctx, c.backoff) == nil
 }
 
 // spend waits until the budget allows one more storage operation.

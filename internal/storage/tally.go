@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // plannerFetches is how many fetches of an item a Planner may take. It leaves the last to the root, unless
@@ -86,5 +87,5 @@ func (c *call) tallyRetry(mayHaveServed bool) error {
 	}
 	wait := time.Until(c.giveUp)
 	c.giveUp = c.giveUp.Add(c.patience / 5) // for the other steps of that attempt
-	return cmp.Or(sleep(c.ctx, wait), refused)
+	return cmp.Or(timed.Sleep(c.ctx, wait), refused)
 }

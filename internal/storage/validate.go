@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // checkListing reports whether the directory's listing vouches that the name led
@@ -186,7 +187,7 @@ func (q *entryCall) resumeAbsence() error {
 		return nil
 	}
 	q.absences, q.retrying = 1, true
-	return sleep(q.ctx, time.Until(q.config.Instant.Add(q.patience)))
+	return timed.Sleep(q.ctx, time.Until(q.config.Instant.Add(q.patience)))
 }
 
 // listedButMissing is the error for a name that storage lists in an unchanged directory, and cannot
@@ -199,7 +200,7 @@ func (q *entryCall) listedButMissing() error {
 		return missing(q.Path) // which is pinned, and the root will judge it
 	case q.absences == 1:
 		q.giveUp = time.Time{}
-		return cmp.Or(sleep(q.ctx, q.patience), errStaleName)
+		return cmp.Or(timed.Sleep(q.ctx, q.patience), errStaleName)
 	}
 	return refuse(unix.EIO, "storage lists %q, but says that it does not exist; its directory may be damaged", q.Path)
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // Two kinds of writer change a file's bytes after its change time was stamped. A
@@ -101,7 +103,7 @@ func (c *call) awaitTruncation(h *handle) error {
 		if still.Sub(began) > longestRest {
 			return hopeless{fmt.Errorf("its size is %d bytes but it takes %d, so it may be being overwritten", st.Size, st.Blocks*512)}
 		}
-		if err := sleep(c.ctx, pause); err != nil {
+		if err := timed.Sleep(c.ctx, pause); err != nil {
 			return err
 		}
 		looked = time.Now()

@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // startLog sends warnings to standard error, or all from the level in TREECACHE_LOG.
@@ -60,10 +62,7 @@ func (w *impatientWriter) Write(text []byte) (int, error) {
 		w.unwritten.Add(1)
 		w.lines <- line
 		if before == 0 {
-			select {
-			case <-line.written:
-			case <-time.After(logPatience):
-			}
+			timed.Wait(line.written, logPatience)
 		}
 	}
 	return len(text), nil

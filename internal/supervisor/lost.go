@@ -12,6 +12,7 @@ import (
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // Looks at processes count as blocked once they have lasted for so many ticks, which is what an overdue
@@ -178,14 +179,7 @@ func (h *hunt) endsWithin(ticks int) bool {
 	return true
 }
 
-func isRunning(look <-chan struct{}) bool {
-	select {
-	case <-look:
-		return false
-	default:
-		return look != nil
-	}
-}
+func isRunning(look <-chan struct{}) bool { return look != nil && !timed.IsClosed(look) }
 
 // parentsFirst puts each process after its parent, which its ID does not do once IDs have wrapped.
 func parentsFirst(pids []int) (ordered []int, parents map[int]int) {
@@ -209,12 +203,6 @@ func parentsFirst(pids []int) (ordered []int, parents map[int]int) {
 }
 
 func closesWithin(done <-chan struct{}, ticks int) bool {
-	for range ticks {
-		select {
-		case <-done:
-			return true
-		case <-time.After(lookTick):
-		}
-	}
-	return false
+	_, closed := timed.ReceiveAwake(done, ticks, lookTick)
+	return closed
 }

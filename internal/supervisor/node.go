@@ -18,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/job/restart"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A Node is one supervised node.
@@ -67,14 +68,7 @@ func (n *Node) Ready(ctx context.Context) error {
 }
 
 // isReady reports whether the node has started well.
-func (n *Node) isReady() bool {
-	select {
-	case <-n.settled:
-		return n.err == nil
-	default:
-		return false
-	}
-}
+func (n *Node) isReady() bool { return timed.IsClosed(n.settled) && n.err == nil }
 
 // announce ends the node's start: it is ready if err is nil, and has failed otherwise.
 // Only the first call counts, and announce reports whether this was it.
@@ -156,9 +150,7 @@ func (n *Node) keepCache(ctx context.Context) {
 			}
 		}
 		n.notify("%v; starting another", err)
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if timed.Sleep(ctx, delay) != nil {
 			return
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // SlotDir returns the directory of a machine's i-th node.
@@ -116,10 +117,8 @@ func Await(ctx context.Context, dir job.Dir) (int, error) {
 		} else if err == nil {
 			return strconv.Atoi(outcome)
 		}
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-ctx.Done():
-			return 0, ctx.Err()
+		if err := timed.Sleep(ctx, 20*time.Millisecond); err != nil {
+			return 0, err
 		}
 	}
 }

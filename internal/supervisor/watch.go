@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/mount/client"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -132,12 +133,8 @@ func (c *child) finish() error {
 		return nil
 	}
 	_ = c.input.Close()
-	select {
-	case <-c.heard:
-		if c.exitReason != "" {
-			return errors.New(c.exitReason)
-		}
-	case <-time.After(finishWait):
+	if timed.Wait(c.heard, finishWait) && c.exitReason != "" {
+		return errors.New(c.exitReason)
 	}
 	return nil
 }
@@ -158,20 +155,12 @@ func (c *child) killAsHung() error {
 
 func (c *child) kill() {
 	c.Signal(syscall.SIGKILL)
-	select {
-	case <-c.Done():
-	case <-time.After(exitWait):
-	}
+	timed.Wait(c.Done(), exitWait)
 }
 
 // isHeldAtExit reports whether a debugger keeps c, which has been killed, from ending. It can then do no more.
 func (c *child) isHeldAtExit() bool {
-	select {
-	case <-c.Done():
-		return false
-	default:
-		return c.Halted()
-	}
+	return !timed.IsClosed(c.Done()) && c.Halted()
 }
 
 // ending waits for c to end, and returns why it did.

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // This file makes a Contact a supervisor.Overseer and a runs.Judge. It keeps the rule that a process gets an error only once
@@ -50,7 +51,7 @@ func (c *Contact) Ending(id job.RunID, launches bool) {
 		return
 	}
 	c.Update(func(s *control.State) { s.Ending = with(s.Ending, id, true) })
-	if !control.Await(runs.Patience, func() bool { _, closed := c.rulingOn(id); return closed }) {
+	if !timed.Poll(runs.Patience, func() bool { _, closed := c.rulingOn(id); return closed }) {
 		c.local.Fail(id, verdict.Failed+c.Host+" has no word from the machine that started the cache")
 	}
 }
@@ -64,7 +65,7 @@ func (c *Contact) awaitBarrier(id job.RunID) {
 	if wanted > s.WantsBarrier {
 		c.Update(func(s *control.State) { s.WantsBarrier = max(s.WantsBarrier, wanted) })
 	}
-	control.Await(runs.Patience, func() bool {
+	timed.Poll(runs.Patience, func() bool {
 		_, o, attended = c.now()
 		return o.Gap != "" || o.Passed >= wanted || !attended
 	})
@@ -93,7 +94,7 @@ func (c *Contact) Blame(of job.Runs, why error) (isReported func(time.Duration) 
 	c.tell(job.RunsOf(others...), oneLine(why))
 	others = append(others, control.LaunchersRun)
 	return func(patience time.Duration) (reported bool) {
-		control.Await(patience, func() bool {
+		timed.Poll(patience, func() bool {
 			failing, closed := c.rulingOn(others...)
 			_, o, attended := c.now()
 			// A launcher that has said to stop waits for this agent's end, and fails for all that it hears.

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/verdict"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A stream can fall silent with no error, so no news is not good news. Before a verdict, the launcher has every host send its state.
@@ -95,8 +96,8 @@ func (d *Desk) barrier(hosts []string, patience time.Duration) (number uint64) {
 		awaited = d.launch.Attached(d.unheard(awaited, number))
 		return len(awaited) < before || d.closing.Load()
 	}
-	for limit := answerTime; len(awaited) > 0 && !d.closing.Load() && control.Await(limit, progresses); limit = patience {
-		time.Sleep(control.Tick)
+	for limit := answerTime; len(awaited) > 0 && !d.closing.Load() && timed.Poll(limit, progresses); limit = patience {
+		time.Sleep(timed.Tick)
 	}
 	return number
 }

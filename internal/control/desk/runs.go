@@ -8,6 +8,7 @@ import (
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // settleTime is how long the state that tells of a rank's end usually takes at most.
@@ -34,7 +35,7 @@ func (d *Desk) Left(id job.RunID) {
 // A host that has told of the end of the run's ranks has told of their errors too. But unless its
 // command launches them all, a run may have used any host. Then all are asked.
 func (d *Desk) Ending(id job.RunID, launches bool) {
-	ranksEnded := control.Await(settleTime, func() bool {
+	ranksEnded := timed.Poll(settleTime, func() bool {
 		return !d.anyHost(func(h verdict.Host) bool { return h.Hosts(id) })
 	})
 	if _, failed := d.book.State(id); failed || launches && ranksEnded {

@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const socket = "runs.socket"
@@ -40,7 +40,7 @@ func Begin(dir string, launches bool) (end func() error, err error) {
 			text, _ := answers.ReadString('\n')
 			line.Store(&text)
 		}()
-		if !control.Await(Patience+2*time.Second, func() bool { return line.Load() != nil }) {
+		if !timed.Poll(Patience+2*time.Second, func() bool { return line.Load() != nil }) {
 			return "", false
 		}
 		return *line.Load(), true

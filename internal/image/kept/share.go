@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A job waits up to patience for its disk, or for a job that may have been suspended. It then does without for a rest.
@@ -45,13 +47,11 @@ func (s *Store) share(find func() finding) (had bool, settle func(succeeded bool
 }
 
 func (s *Store) receive(from <-chan bool) (value, inTime bool) {
-	select {
-	case value = <-from:
-		return value, true
-	case <-time.After(s.patience):
+	value, inTime = timed.Receive(from, s.patience)
+	if !inTime {
 		s.stalled.Store(new(time.Now()))
-		return false, false
 	}
+	return value, inTime
 }
 
 // A region is bytes of a file. One of no length goes on for ever.

@@ -22,6 +22,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -86,7 +87,7 @@ func Plan(spec *job.Spec, command []string, size int64, files *storage.Planner) 
 	m.Dirs = slices.Sorted(slices.Values(job.Outermost(m.Dirs)))
 	m.Input = slices.DeleteFunc(append(m.Input, spec.Snapshots...), func(input string) bool { return job.Holds(input, m.Dirs...) })
 	label := fmt.Sprintf("%q", treesOf(spec, m.Dirs))
-	own, err := Within(Patience(spec), func() (own job.Memory, err error) {
+	own, err := timed.Call(Patience(spec), func() (own job.Memory, err error) {
 		if own.Dir, err = prepare(label); err != nil {
 			return job.Memory{}, err
 		}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -48,7 +48,7 @@ func NewItems(ctx context.Context, cache view.Items, spec *job.Spec) *Items {
 
 // AwaitOpen is called at the job's start. It waits only so long for the memory, which is used once it has opened.
 func (m *Items) AwaitOpen() {
-	_, _ = Within(Patience(m.spec), func() (any, error) {
+	_, _ = timed.Call(Patience(m.spec), func() (any, error) {
 		m.open() // again, since the job may have had no root at first
 		return nil, nil
 	})
@@ -198,25 +198,5 @@ func (m *Items) Prefetch(key item.Key) {
 		if k.Kind != item.KindStat || len(current) == 0 {
 			m.cache.Prefetch(k)
 		}
-	}
-}
-
-// Within returns what call does, or context.DeadlineExceeded if that takes longer than limit.
-// A call to stalled storage cannot be interrupted, so it is left to run on.
-func Within[T any](limit time.Duration, call func() (T, error)) (T, error) {
-	type result struct {
-		value T
-		err   error
-	}
-	done := make(chan result, 1)
-	go func() {
-		value, err := call()
-		done <- result{value, err}
-	}()
-	select {
-	case r := <-done:
-		return r.value, r.err
-	case <-time.After(limit):
-		return *new(T), context.DeadlineExceeded
 	}
 }

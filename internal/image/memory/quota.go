@@ -14,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // ProbedFile returns the file that spares later launches of m's program the probe. A launch that has more to store removes it.
@@ -25,7 +26,7 @@ func planQuota(spec *job.Spec, m job.Memory, sized bool) job.Quota {
 	if spec.Lasting { // the job's processes are running already
 		deadline = time.Time{}
 	}
-	quota, late := Within(Patience(spec), func() (job.Quota, error) { return findQuota(m, deadline), nil })
+	quota, late := timed.Call(Patience(spec), func() (job.Quota, error) { return findQuota(m, deadline), nil })
 	switch {
 	case late == nil && quota.State != job.QuotaHidden:
 		return quota

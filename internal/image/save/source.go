@@ -18,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A source is a directory on live storage, as it was at one instant.
@@ -176,10 +177,7 @@ func scanAtRest(ctx context.Context, start func() *source) (*source, *node, erro
 		if starts == mostStarts || !errors.As(err, new(restless)) {
 			return nil, nil, err
 		}
-		select {
-		case <-time.After(rand.N(starts * 300 * time.Millisecond)):
-		case <-ctx.Done(): // which the next scan reports
-		}
+		timed.Wait(ctx.Done(), rand.N(starts*300*time.Millisecond)) // the next scan reports that ctx has ended
 	}
 }
 

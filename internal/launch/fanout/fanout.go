@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -193,12 +195,7 @@ func senderOn(c Conn) func(frame) {
 }
 
 func beat(ctx context.Context, send func(frame)) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(beatInterval):
-			send(frame{Kind: heartbeat})
-		}
+	for timed.Sleep(ctx, beatInterval) == nil {
+		send(frame{Kind: heartbeat})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A Server is one host's part in any number of trees. It is safe for concurrent use.
@@ -89,10 +91,7 @@ func (s *Server[Task]) report(ctx context.Context, o Order[Task], own *session, 
 	if len(o.Children) > 0 {
 		go beat(ctx, send)
 		if lines, grown := own.output.from(0); len(lines) == 0 { // its children's tasks may have use for this one
-			select {
-			case <-grown:
-			case <-time.After(startWait):
-			}
+			timed.Wait(grown, startWait)
 		}
 		below := Order[Task]{ID: o.ID, Task: o.Task, Leased: o.Leased}
 		parent[Task]{s.Dial, below, own.input, send}.reachAll(ctx, o.Children)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/cache/transport/preauth"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // What can be asked for.
@@ -94,10 +95,8 @@ func (r *Relay) answer(conn net.Conn, request string) {
 	case askShared:
 		r.handOver(conn)
 	case askJob:
-		select {
-		case <-r.hasJob:
+		if timed.Wait(r.hasJob, answerTime) {
 			_, _ = conn.Write(r.sealed)
-		case <-time.After(answerTime):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // This process stands where the user's command would stand with no cache. A signal may be sent to it alone, and
@@ -87,10 +88,8 @@ func (f forwarder) run(command *os.Process, ended <-chan struct{}) {
 				continue
 			}
 		}
-		select {
-		case <-ended:
+		if timed.Wait(ended, spreadTime) {
 			return
-		case <-time.After(spreadTime):
 		}
 		seen, seenApart := f.inGroup.take(), f.apart.take()
 		if group, _ := syscall.Getpgid(command.Pid); group != syscall.Getpgrp() { // timeout, for one, makes its own

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // This file decides which of the trees that --software names go in place.
@@ -101,7 +102,7 @@ func (f *finder) whyInPlace(t job.Tree) string {
 // holdsCode reports whether one of paths leads into t, or t has the packages of `pip install --user`.
 func (f *finder) holdsCode(t job.Tree, paths []string) bool {
 	leadsThere := func(path string) bool {
-		holds, _ := memory.Within(memory.Patience(f.spec), func() (bool, error) { // the job may have no need of a path that is stalled
+		holds, _ := timed.Call(memory.Patience(f.spec), func() (bool, error) { // the job may have no need of a path that is stalled
 			return job.Within(path, t.Real) || job.Within(realPath(filepath.Dir(path)), t.Real) || job.Within(realPath(path), t.Real), nil
 		})
 		return holds

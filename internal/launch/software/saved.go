@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // keepToPrefix takes the saved trees out of place, and treats them as if --software had named them.
@@ -79,7 +79,7 @@ func (f *finder) nameSaved() {
 	names, late := make([]job.Tree, len(paths)), make([]error, len(paths))
 	for i, path := range paths {
 		all.Go(func() {
-			names[i], late[i] = memory.Within(f.spec.Patience()/2, func() (job.Tree, error) { return firstWithin(path, saved, resolve), nil })
+			names[i], late[i] = timed.Call(f.spec.Patience()/2, func() (job.Tree, error) { return firstWithin(path, saved, resolve), nil })
 		})
 	}
 	all.Wait()

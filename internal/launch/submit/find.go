@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/image"
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // homePatience bounds the look at the store of a job that has no mark. Such a job can do without the user's home.
@@ -61,7 +61,7 @@ func findRecord(ctx context.Context, s scheduler, patience time.Duration) (strin
 
 func hasStore() bool {
 	store, _ := storeDir()
-	_, err := memory.Within(homePatience, func() (os.FileInfo, error) { return os.Stat(store) })
+	_, err := timed.Call(homePatience, func() (os.FileInfo, error) { return os.Stat(store) })
 	return err == nil
 }
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // DaemonLog is where the daemon keeps its messages, and its end report, for StopDaemon.
@@ -44,7 +44,7 @@ func (c Cache) StopDaemon() error {
 	}
 	if c.hasLostFiles() {
 		err := syscall.Kill(c.Launcher, syscall.SIGTERM)
-		control.Await(exitTime, proc.ID(c.Launcher).Exiting)
+		timed.Poll(exitTime, proc.ID(c.Launcher).Exiting)
 		return errors.Join(errLostFiles, err)
 	}
 	if c.Check() != nil {

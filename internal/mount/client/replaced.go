@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/treecache/internal/cache/transport/link"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // closeIfReplaced closes l if it goes silent while items are awaited, and a cache process answers
@@ -24,14 +25,7 @@ func (c *Client) closeIfReplaced(l *link.Link, dir job.Dir) {
 		}
 		l.Heard() // what came earlier proves nothing
 		l.Ping()
-		isSilent := func() bool {
-			select {
-			case <-l.Done():
-				return false
-			case <-time.After(pause):
-				return !l.Heard()
-			}
-		}
+		isSilent := func() bool { return !timed.Wait(l.Done(), pause) && !l.Heard() }
 		if isSilent() && Ping(ctx, dir) == nil && isSilent() {
 			l.Close(errors.New("the cache process has been replaced"))
 		}

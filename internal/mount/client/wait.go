@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/cache/transport/link"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -125,7 +126,8 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 			if !errors.Is(w.err, item.ErrOutOfReach) || ctx.Value(view.OtherSourceKey{}) != nil {
 				return w.err
 			}
-			if sleep(ctx, min(left(), rememberFailure/2)); ctx.Err() != nil || left() <= 0 {
+			timed.Wait(ctx.Done(), min(left(), rememberFailure/2))
+			if ctx.Err() != nil || left() <= 0 {
 				return w.err
 			}
 			w, _ = c.want(key, item.UrgencyOf(ctx))
@@ -133,22 +135,13 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 		case <-ctx.Done():
 		}
 	}
-	select {
-	case <-w.done: // a failure that is remembered names the true cause
+	if timed.IsClosed(w.done) { // a failure that is remembered names the true cause
 		return w.err
-	default:
 	}
 	if brief && ctx.Err() == nil {
 		return view.ErrLate
 	}
 	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 func (c *Client) whyLate() string {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/sys/procfs"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A caller is the thread that a request is from. The kernel gives its ID in this
@@ -38,14 +39,7 @@ func promptly(read func() string) string {
 // receiveAwake reports false if no value comes in time. It counts ticks, so a pause of this process is not taken for a wait.
 func receiveAwake[T any](from <-chan T, patience time.Duration) (value T, ok bool) {
 	const ticks = 10
-	for range ticks {
-		select {
-		case value = <-from:
-			return value, true
-		case <-time.After(patience / ticks):
-		}
-	}
-	return value, false
+	return timed.ReceiveAwake(from, ticks, patience/ticks)
 }
 
 // read returns one of c's files in /proc, or "" if that is hidden.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/prefetch/cores"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -123,14 +124,7 @@ func (s *server) start() {
 	}
 }
 
-func (s *server) isGone() bool {
-	select {
-	case <-s.gone:
-		return true
-	default:
-		return false
-	}
-}
+func (s *server) isGone() bool { return timed.IsClosed(s.gone) }
 
 // awaitProgress returns once each reader is through with its present request, and another has been taken if one is queued.
 func (s *server) awaitProgress() {

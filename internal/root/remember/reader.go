@@ -20,6 +20,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/prefetch/trace"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -247,7 +248,7 @@ func (r *Reader) MountPoints(paths []string) []string {
 func (r *Reader) unlessStalled(buf []byte, call func(buf []byte) (item.Answer, error)) (item.Answer, error) {
 	if !r.stalled.Load() {
 		own := buffer.Get() // a call that is left to run on keeps it
-		answer, err := memory.Within(memory.Patience(r.spec), func() (item.Answer, error) { return call(own[:]) })
+		answer, err := timed.Call(memory.Patience(r.spec), func() (item.Answer, error) { return call(own[:]) })
 		if !errors.Is(err, context.DeadlineExceeded) {
 			defer own.Release()
 			answer.Body = append(buf[:0], answer.Body...)

@@ -17,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/mounttable"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -161,10 +162,7 @@ func removeCovers(mounts []*mountinfo.Info, by deadline) {
 			}
 		}
 	}()
-	select {
-	case <-uncovered:
-	case <-time.After(by.cut(listenerGrace)): // storage has stalled, which is no fault of this node's
-	}
+	timed.Wait(uncovered, by.cut(listenerGrace)) // storage has stalled, which is no fault of this node's
 }
 
 func deviceIn(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }

@@ -20,6 +20,7 @@ import (
 	"kestrel.example/treecache/internal/cache/transport/mesh"
 	"kestrel.example/treecache/internal/cache/transport/preauth"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -149,10 +150,8 @@ func (n Network) Await(ctx context.Context, address string) (*Conn, error) {
 		if err == nil {
 			return c, nil
 		}
-		select {
-		case <-ctx.Done():
+		if timed.Sleep(ctx, delay) != nil {
 			return nil, err
-		case <-time.After(delay):
 		}
 	}
 }

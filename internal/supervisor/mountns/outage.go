@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // While storage gives errors above a bind, a rank's walk fails before it reaches the cache, and
@@ -83,8 +84,5 @@ func (w *outageWatch) ask() {
 func (w *outageWatch) askLast() {
 	asked := make(chan struct{})
 	go func() { w.ask(); close(asked) }()
-	select {
-	case <-asked:
-	case <-time.After(time.Second): // a stall misleads no search
-	}
+	timed.Wait(asked, time.Second) // a stall misleads no search
 }

@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A Group is all the ranks of a job on one machine. They stay in this program's
@@ -104,10 +105,7 @@ func (g *Group) End(ctx context.Context) {
 	if ctx.Err() != nil {
 		signalUntilGone(syscall.SIGTERM, 0)
 	} else {
-		select {
-		case <-g.copied:
-		case <-time.After(linger):
-		}
+		timed.Wait(g.copied, linger)
 	}
 	signalUntilGone(syscall.SIGKILL, syscall.SIGKILL)
 	_ = g.null.Close()
