@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -19,6 +18,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -74,7 +74,7 @@ func (d *disk) init(file *os.File) {
 	}
 	d.file = &oneWriter{File: file}
 	d.direct = d.file
-	if direct, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDWR|unix.O_DIRECT, 0); err == nil {
+	if direct, err := os.OpenFile(procfs.ByDescriptor(file), os.O_RDWR|unix.O_DIRECT, 0); err == nil {
 		d.direct = direct
 		d.allocate = func(off, length int64) { _ = unix.Fallocate(int(direct.Fd()), 0, off, length) } // it only saves time
 	}

@@ -84,49 +84,32 @@ func (c caller) process() caller {
 	return caller(pid)
 }
 
-func (c caller) parent() caller { return caller(c.stat().number(parentField)) }
+func (c caller) parent() caller { return caller(c.stat().Parent) }
 
-// The fields of a thread's stat file, counted after its name. See proc_pid_stat(5).
-const stateField, parentField, groupField, userTimeField, startField, signalsField = 0, 1, 2, 11, 19, 28
-
-type stat []string
-
-// stat is empty if c has ended or is hidden.
-func (c caller) stat() stat {
-	text := c.file(fmt.Sprintf("task/%d/stat", c)) // the other one adds up the times of all of its process's threads
-	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
-}
-
-func (s stat) number(field int) (n int) {
-	if field < len(s) {
-		n, _ = strconv.Atoi(s[field])
-	}
-	return n
-}
+// stat is zero if c has ended or is hidden. It reads the thread's file, since the other one adds up the times of all of its process's threads.
+func (c caller) stat() procfs.Stat { return procfs.ParseStat(c.file(fmt.Sprintf("task/%d/stat", c))) }
 
 // age returns no less than the time since c started, or 0 if that is not known.
 func (c caller) age() time.Duration {
-	const tick = 10 * time.Millisecond
-	var now unix.Timespec
 	s := c.stat()
-	if len(s) == 0 || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+	if s.State == "" {
 		return 0
 	}
-	return time.Duration(now.Nano()) - time.Duration(s.number(startField)-1)*tick
+	return procfs.SinceBoot() - s.Start + procfs.StatTick
 }
 
 // lineage returns the IDs of c's process, of its ancestors and of their groups' leaders.
 func (c caller) lineage() (pids []int) {
 	for pid := int(c.process()); pid > 0; {
 		s := caller(pid).stat()
-		pids = append(pids, pid, s.number(groupField))
-		pid = s.number(parentField)
+		pids = append(pids, pid, s.Group)
+		pid = s.Parent
 	}
 	return pids
 }
 
 // isKilled reports whether c will end without looking at its answer.
-func (c caller) isKilled() bool { return c.stat().number(signalsField)&(1<<(unix.SIGKILL-1)) != 0 }
+func (c caller) isKilled() bool { return c.stat().Killed }
 
 // isHidden reports whether this process may not see where c sleeps. The same right guards c's executable.
 func (c caller) isHidden() bool {
@@ -144,10 +127,10 @@ func (c caller) mayAwaitReply() bool {
 	// A request can get here before its thread has gone to sleep.
 	for start := time.Now(); time.Since(start) < procPatience; time.Sleep(time.Millisecond) {
 		s := c.stat()
-		if len(first) > 0 && s.number(userTimeField) > first.number(userTimeField)+1 {
+		if first.State != "" && s.UserTime > first.UserTime+procfs.StatTick {
 			return false
 		}
-		if len(s) == 0 || s[stateField] != "R" {
+		if s.State != "R" {
 			// The kernel's function is request_wait_answer, or one that has that inlined.
 			// It is "0" if hidden, but also until the sleeping thread has left its core's queue.
 			if sleepsIn := c.file("wchan"); sleepsIn != "0" || c.isHidden() {

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 func TestOnlyAnotherProgramThatIsOlderThanItsRequestMayBeKilled(t *testing.T) {
@@ -39,7 +41,7 @@ func TestAThreadsTimeIsItsOwn(t *testing.T) {
 		<-t.Context().Done()
 	}()
 	sleeper := <-thread
-	before := sleeper.stat().number(userTimeField)
+	before := sleeper.stat().UserTime
 	used := func() time.Duration {
 		var usage unix.Rusage
 		require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
@@ -48,5 +50,5 @@ func TestAThreadsTimeIsItsOwn(t *testing.T) {
 	for began := used(); used()-began < 100*time.Millisecond; {
 		_ = sha256.Sum256(make([]byte, 1<<20))
 	}
-	assert.InDelta(t, before, sleeper.stat().number(userTimeField), 1)
+	assert.InDelta(t, before, sleeper.stat().UserTime, float64(procfs.StatTick))
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A step is one round of a try. It is answered by an Objection.
@@ -130,7 +132,7 @@ func (s *Server) remote(t try, host Host, below []Host) *member {
 	}
 	return newMember(host, func(next step) (answer Objection) {
 		if c == nil && err == nil {
-			r := Request{Try: t, Below: below, Age: sinceBoot() - t.Launcher.Start}
+			r := Request{Try: t, Below: below, Age: procfs.SinceBoot() - t.Launcher.Start}
 			r.Try.Launcher, r.Try.Waiting, r.Try.Step = process{}, nil, nil
 			ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 			defer cancel()
@@ -185,7 +187,7 @@ func (s *Server) carryOut(t try, outcome step) {
 
 // follow takes part in the try that c has brought.
 func (s *Server) follow(r Request, c Conn) {
-	r.Try.Launcher.Start = sinceBoot() - r.Age - transitTime
+	r.Try.Launcher.Start = procfs.SinceBoot() - r.Age - transitTime
 	p := s.newParty(r.Try, r.Below)
 	defer p.close()
 	for next, inDoubt := undecided, false; next < resume; inDoubt = inDoubt || next == hold {

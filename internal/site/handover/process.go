@@ -1,11 +1,7 @@
 package handover
 
 import (
-	"strconv"
-	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/sys/procfs"
 )
@@ -14,12 +10,6 @@ import (
 type process struct {
 	ID    int
 	Start time.Duration
-}
-
-func sinceBoot() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // never fails
-	return time.Duration(now.Nano())
 }
 
 func (p process) runs() bool {
@@ -42,24 +32,12 @@ type status struct {
 }
 
 func statusOf(pid int) (s status, runs bool) {
-	const (
-		state, parent, session, terminal, threads, start = 0, 1, 3, 4, 17, 19
-		tick                                             = 10 * time.Millisecond
-	)
-	s.ID = pid
-	text := procfs.Read(pid, "stat")
-	from, to := strings.IndexByte(text, '('), strings.LastIndexByte(text, ')')
-	fields := strings.Fields(text[to+1:])
-	if len(fields) <= start {
-		return s, false
+	stat := procfs.ParseStat(procfs.Read(pid, "stat"))
+	s = status{process{pid, stat.Start}, stat.Name, stat.Parent, stat.Session == pid && stat.Terminal != 0}
+	if stat.State == "Z" { // its first thread has ended
+		return s, stat.Threads > 1
 	}
-	number := func(field int) int {
-		n, _ := strconv.Atoi(fields[field]) // the kernel wrote it
-		return n
-	}
-	s.Start, s.name, s.parent = time.Duration(number(start))*tick, text[from+1:to], number(parent)
-	s.isLogin = number(session) == pid && number(terminal) != 0
-	return s, fields[state] != "Z" || number(threads) > 1
+	return s, stat.State != ""
 }
 
 // lineageOf returns a process and its ancestors, but for the machine's first process.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A steward waits from shortestPause to longestPause before it looks again: a tenth of the time for which
@@ -25,7 +27,7 @@ type steward struct {
 	tenancy *Tenancy
 	// finished says that its launcher has asked for the decision.
 	finished bool
-	// overSince is when the first try was made, by sinceBoot.
+	// overSince is when the first try was made, by procfs.SinceBoot.
 	overSince time.Duration
 }
 
@@ -108,7 +110,7 @@ func (s *Server) decide(finished string, waiting []process) Objection {
 	if st.finished = st.finished || finished != ""; !st.finished && v.Launcher.runs() {
 		return Objection{st.tenancy.Hosts[0], "runs its launcher"}
 	}
-	v.Waiting, st.overSince = slices.Concat(v.Waiting, waiting), cmp.Or(st.overSince, sinceBoot())
+	v.Waiting, st.overSince = slices.Concat(v.Waiting, waiting), cmp.Or(st.overSince, procfs.SinceBoot())
 	return s.attempt(v)
 }
 

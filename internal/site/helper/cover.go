@@ -14,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // cover shows cached in place of dir. If the job has its own namespace, it does so in the machine's too, where ssh may start the job's workers.
@@ -55,7 +56,7 @@ func (h *helper) cover(t *tenant, cached, dir *os.File) error {
 func (h *helper) addCover(c cover, cached *os.File) error {
 	t := h.tenant.Load()
 	err := h.inJob.Load().do(func() (err error) {
-		c.mount, err = copyOf(rpc.ByDescriptor(cached))
+		c.mount, err = copyOf(procfs.ByDescriptor(cached))
 		return err
 	})
 	if err == nil && c.in != *h.inJob.Load() { // or the other cover's gate would spread to it, and nothing can be mounted on a gate
@@ -78,7 +79,7 @@ func (h *helper) addCover(c cover, cached *os.File) error {
 
 func (n namespace) pathOf(f *os.File) (path string, err error) {
 	err = n.do(func() (err error) {
-		path, err = os.Readlink(rpc.ByDescriptor(f))
+		path, err = os.Readlink(procfs.ByDescriptor(f))
 		return err
 	})
 	return path, err

@@ -17,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/mounttable"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -190,5 +191,5 @@ func Uncover() error {
 	if err != nil || deviceOf(top) != device {
 		return cmp.Or(err, errors.New("it has moved"))
 	}
-	return unix.Unmount(rpc.ByDescriptor(top), unix.MNT_FORCE|unix.MNT_DETACH)
+	return unix.Unmount(procfs.ByDescriptor(top), unix.MNT_FORCE|unix.MNT_DETACH)
 }

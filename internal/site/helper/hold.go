@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A hold keeps new callers from a tenant, while the job's hosts decide whether it gives the prefix back.
@@ -66,7 +67,7 @@ func (h *helper) closeGate(t *tenant) error {
 	for i, c := range t.covers {
 		if i > 0 {
 			err = t.covers[0].in.do(func() (err error) {
-				tree, err = copyOf(rpc.ByDescriptor(t.hold.mounts[0]))
+				tree, err = copyOf(procfs.ByDescriptor(t.hold.mounts[0]))
 				return err
 			})
 		}
@@ -101,7 +102,7 @@ func openGate(t *tenant, toGo []cover) {
 
 // detach does nothing if the mount has gone with its directory.
 func (n namespace) detach(mount *os.File) {
-	_ = n.do(func() error { return unix.Unmount(rpc.ByDescriptor(mount), unix.MNT_DETACH) })
+	_ = n.do(func() error { return unix.Unmount(procfs.ByDescriptor(mount), unix.MNT_DETACH) })
 }
 
 func (h *helper) resume(t *tenant) error {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 func fileOf(fd int, err error) (*os.File, error) {
@@ -34,7 +35,7 @@ func deviceAt(name string) uint64 {
 	return unix.Mkdev(s.Dev_major, s.Dev_minor)
 }
 
-func deviceOf(f *os.File) uint64 { return deviceAt(rpc.ByDescriptor(f)) }
+func deviceOf(f *os.File) uint64 { return deviceAt(procfs.ByDescriptor(f)) }
 
 // newFileSystem returns a mount that is attached nowhere yet.
 func newFileSystem(kind string, attributes int, options ...string) (*os.File, error) {

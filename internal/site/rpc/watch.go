@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -158,9 +160,6 @@ func (w *Watch) silent(suspended func() bool) (silent, overdue []*MountProcess) 
 
 // head opens f again, since a file of fusectl can be read only once.
 func head(f *os.File) string {
-	data, _ := os.ReadFile(ByDescriptor(f)) // which counts as a wait
+	data, _ := os.ReadFile(procfs.ByDescriptor(f)) // which counts as a wait
 	return string(data)
 }
-
-// ByDescriptor returns a path that leads straight to an open file.
-func ByDescriptor(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }

@@ -7,7 +7,6 @@ package resident
 import (
 	"debug/elf"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,6 +15,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // copyVariable tells the copy that it is one.
@@ -38,7 +39,7 @@ func Become() error {
 		os.Args[0] = name // which is then all that shows where the program came from
 	}
 	environ := append([]string{copyVariable + "=1"}, os.Environ()...)
-	return os.NewSyscallError("exec", syscall.Exec(fmt.Sprint("/proc/self/fd/", memory.Fd()), os.Args, environ))
+	return os.NewSyscallError("exec", syscall.Exec(procfs.ByDescriptor(memory), os.Args, environ))
 }
 
 // Copy returns a file in memory that holds this program, and can be run.

@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // ErrForeign matches every error for a place that another user has made or could change.
@@ -135,7 +137,7 @@ func File(f *os.File) error {
 	if err != nil {
 		return err
 	}
-	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.Fd()))
+	path, _ := os.Readlink(procfs.ByDescriptor(f))
 	if !isUsersIn(filepath.Dir(path), info) {
 		return foreign(fmt.Sprintf("it belongs to another user (%d)", owner(info)))
 	}

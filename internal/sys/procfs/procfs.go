@@ -32,6 +32,9 @@ func Descriptors(pid int) []string {
 	return links
 }
 
+// ByDescriptor returns a path that leads straight to an open file.
+func ByDescriptor(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
+
 // A Status is the text of a status file. See proc_pid_status(5).
 type Status string
 
