@@ -305,6 +305,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [unpacking-first](unpacking-first.md) | Why is unpacking settled before ranks start, and what does that cost? | all of unpacking |
 | [site-snapshots](site-snapshots.md) | When may a centre's snapshot serve a user who gave no flag? | the test of install directories |
 | [many-small-files](many-small-files.md) | What does a data set of a million small files cost? | |
+| [a-directory-for-each-sample](a-directory-for-each-sample.md) | What does a node keep for a data set with a directory for each sample? | |
 | [easy-snapshots](easy-snapshots.md) | What kept a saved snapshot from being the easy way to start a large job? | |
 | [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? | |
 | [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? | |

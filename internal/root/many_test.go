@@ -143,7 +143,7 @@ func TestRanksThatStorageCanAnswerInTimeAreNotHeldWhileDirectoriesAreListed(t *t
 		held, told := dataSet{f, []int{400, 1000, 1}, 100}.launch(550)
 		require.Less(f, held, 10*time.Second) // listing all takes ten minutes
 		require.Len(f, told, 1)
-		require.Regexp(f, "^the input is about 38 MiB in 400,000 files, so its first pass takes 10 minutes .*snapshot save", told[0].text)
+		require.Regexp(f, "^the input is about 38 MiB in 400,000 files, so its first pass takes 10 minutes or more .*snapshot save", told[0].text)
 	})
 }
 

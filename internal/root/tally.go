@@ -42,7 +42,7 @@ func (r *Root) beginTally(tops []string, input extent) {
 	now := r.Scheduler.Now()
 	isFirst := r.tally.CompareAndSwap(nil, &tally{tops: tops, whole: input, began: now, quietUntil: now.Add(tallyEvery)})
 	if isFirst && input.hasSmallFiles() {
-		slog.Warn(fmt.Sprintf("the input is about %v, so its first pass takes %s at %d storage operations a second. %s", input, rounded(takes), perSecond, snapshotAdvice))
+		slog.Warn(fmt.Sprintf("the input is about %v, so its first pass takes %s or more at %d storage operations a second. %s", input, rounded(takes), perSecond, snapshotAdvice))
 	}
 }
 

@@ -682,7 +682,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`scale-rack-lost-in-preload-fails-reads`](scale-rack-lost-in-preload-fails-reads.md) | If a rack crashes during a `--path` preload, ranks are let go as if nothing was lost, and get EIO on healthy nodes |
 | fixed | [`review-small-files-starve-large-read`](review-small-files-starve-large-read.md) | While some hundreds of readers keep reading small files, a read of any file over 1 MiB never gets its turn at storage, and gives EIO |
 | fixed | [`review-hung-prefetches-block-healthy-files`](review-hung-prefetches-block-healthy-files.md) | Once 64 prefetches hang on files that no rank wants, the root fetches nothing more from that file system, and healthy files give EIO |
-| open | `directories-never-freed` | Each directory that ranks enter costs a node kilobytes for good, so a data set with a directory for each sample runs the job out of memory |
+| open | [`directories-never-freed`](directories-never-freed.md) | The root node keeps about a kilobyte for each live sample with a directory of its own, for good, so such a data set can run the job out of memory |
 | fixed | [`review-storage-calls-exceeded`](review-storage-calls-exceeded.md) | The root makes more calls at once than `--storage-calls` allows |
 
 ### Input runs out of fetches
