@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/prefetch/loader/loadertest"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/testbed/loadertest"
 )
 
 // A layout is a job on storage. In each field @ is the top of that storage, and @/sw is a mount point.

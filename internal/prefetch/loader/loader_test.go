@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/prefetch/loader/loadertest"
 	"kestrel.example/treecache/internal/prefetch/trace"
+	"kestrel.example/treecache/testbed/loadertest"
 )
 
 func segment(flags elf.ProgFlag, off, size uint64) elf.Prog64 {

@@ -17,10 +17,10 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/prefetch/loader/loadertest"
 	"kestrel.example/treecache/internal/prefetch/readahead"
 	"kestrel.example/treecache/internal/prefetch/trace"
 	"kestrel.example/treecache/internal/view"
+	"kestrel.example/treecache/testbed/loadertest"
 )
 
 const budget = 64 << 20
