@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/cache/transport/link"
 	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -21,12 +22,9 @@ const handInsAtOnce = 2
 
 // serveCheckup succeeds if the storage at point answers while the root waits.
 func (n *node) serveCheckup(point string) call.Outcome {
-	select {
-	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
-		return call.If(outcome.Err == nil)
-	case <-time.After(replyLimit):
-		return call.Refused
-	}
+	check := n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) })
+	outcome, inTime := timed.Receive(check, replyLimit)
+	return call.If(inTime && outcome.Err == nil)
 }
 
 // callOnce is call for a request that carries a grant, which no restart or new link may use a second time.

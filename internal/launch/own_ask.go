@@ -74,10 +74,7 @@ func (s *server) start(ctx context.Context, use FirstUse) ([]byte, error) {
 // to die, since until then it has that directory locked.
 func (o *ownStart) endStarter(kill func()) {
 	wait := func() {
-		select {
-		case <-o.starting.DoChan("", func() (any, error) { return nil, nil }): //nolint:nilnil // none is running
-		case <-time.After(time.Second):
-		}
+		timed.Receive(o.starting.DoChan("", func() (any, error) { return nil, nil }), time.Second) //nolint:nilnil // none is running
 	}
 	wait()
 	kill()
