@@ -45,6 +45,16 @@ These are storage's operations for 10,000 files on 2 nodes, one run each unless 
 
 So the queue gains no operations. The root's RAM in a second launch rose by about 60 MiB, with the checks that wait. Each that had ended kept its fetch too, which was mended after that count.
 
+On a quiet machine, with 10,000 files on 4 nodes of 4 ranks, three runs each in turn:
+
+| seconds; operations | d0525c56 | 42b26862 |
+|---|---|---|
+| first launch | 22.4 to 23.1; 38,900 | 22.7 to 23.0; 39,600 |
+| second launch | 7.6; 13,500 | 7.6; 13,700 |
+| the same with `--shuffle` | 13.1 to 13.7; 21,500 | **14.2 to 15.0; 25,400** |
+
+A shuffled second launch has become a tenth slower. The later commit has other changes too, and which of them costs that was not found.
+
 ## Why the launches miss their targets
 
 - **A first launch** is to take 35,000 for 10,000 files. It has about 33,400 that are no looks, of which 550 are the stats of guessed directories. Looks are 3,500 after chunks, 1,700 for guesses, and 1,350 for what is demanded or fetched ahead.

@@ -72,3 +72,34 @@ Two smaller finds. The root had 507 connections, one to nearly every node. And t
 
 **The question for a cluster:** with `--readers`, and the software loaded during the hold, does the main job reach storage's limit once the root's link is out of the way, and what is slow then?
 On one machine all nodes share the cores that compute and carry the bytes. The fewest machines that can keep 200 GB with room to spare are about 40.
+
+This is **one run** of 3c9ca501, on 40 machines of the same kind. They have only 160 ranks, so the job was planned for 2,000 to get a hold. One reader was not run on them.
+
+    tcbench machine ... --ranks 4 --compute --seed 62 --workload launch-parts --size full --input-bytes 200GB --cache-size 12GiB --plan-flag=--ranks=2000 --plan-flag=--readers=40 --method floor,live
+
+**It took 321.5 s. The limit is now storage's 160 s, so the ratio is 2.0.** With one reader, the root's link alone would have needed 288 s there. Storage served 379,476 operations. Every byte was right, no call failed, nothing was fetched twice, and the slowest call took 0.7 s.
+
+| | the hold | ranks load the software | ranks read their shards |
+|---|---|---|---|
+| half of the machines had finished, s | 191.8 | 239.6 | 263.4 |
+| 90% | 191.9 | 264.6 | 287.1 |
+| the last | 192.0 | 307.8 | 321.5 |
+| **the long tail** | 0.1 | **43.2** | **34.4** |
+| a miss: typical; slowest 1% | | 6 µs; 0.2 ms | |
+| an open | | 7 µs; 29 ms | 29 µs; 25 ms |
+| a read | | 12 µs; 1.8 ms | 0.3 ms; 42 ms |
+| storage's operations a second, of 2,000 | **1,927** | 126 | 10 |
+| the root's cores: ranks; the cache; network; idle | 0%; 29%; 26%; 40% | 6%; 55%; 13%; 15% | |
+| the others' cores | 0%; 10%; 9%; 77% | 16%; **65%**; 5%; 8% | 9%; 28%; 29%; 13% |
+| the others' MB/s out; in | 37; 38 | 35; 5 | 112; 225 |
+| **what they waited for** (inferred) | storage's cap | their own cores | the network and the replicas' disks |
+| **the last machine** | | the root's, which took 116 s | the same |
+
+| seconds over the limit | cause |
+|---|---|
+| 32 | Storage serves 60,000 more operations than the fewest: looks at ancestors, and stats of chunks. The hold is at its cap. |
+| 48 | Nodes have the software, yet their ranks take that long. treecache uses 125 CPU seconds a machine then, and ranks 31. Unknown misses, opens that wait for the node's disk, and cores that are kept awake are all in that. It was not profiled. |
+| 68 | The root's machine loads its software last. Its host took only 3% of its time, so this is our own work. Machines sent 35 MB/s each meanwhile, and took in 5. It was not traced. |
+| 14 | That machine's shards. |
+
+So storage and the root's link are no longer what the job waits for after the hold. **The next thing to profile is the software's phase on a node, and on the root's above all.**
