@@ -131,3 +131,79 @@ The aim was to pay for new fixes, and end with no more than that commit's 471,85
 | a search for runs of 44 tokens that stand twice | 27 pairs, the longest of 84 tokens. Those that I read differ in meaning, or would cost as much to join. |
 | one package for a process's files in `/proc` (54b368f8) | It has the one parser of status files, and saves little. The four types for a process remain. |
 | one way to run the build that began a cache | Not merged. One compares build IDs and runs the program where it is. The other compares inodes, and runs a copy. They share only the call of `exec`. |
+
+## A search after d0525c56
+
+The goal is still 471,858 tokens. The product had 481,122 at d0525c56, and has 508,769 at 058bdfb8. **So the goal is missed by 36,911.** This search removed 410.
+Tokens are those of Go's scanner, less semicolons, in `cmd` and `internal` without tests.
+
+| folder | d0525c56 | 058bdfb8 | change |
+|---|---|---|---|
+| `launch` | 73,810 | 75,875 | +2,065 |
+| `cache` | 62,707 | 65,140 | +2,433 |
+| `root` | 43,697 | 49,273 | +5,576 |
+| `mount` | 42,281 | 43,414 | +1,133 |
+| `image` | 43,238 | 43,215 | -23 |
+| `supervisor` | 37,770 | 37,946 | +176 |
+| `storage` | 34,999 | 37,206 | +2,207 |
+| `site` | 34,865 | 34,197 | -668 |
+| `prefetch` | 30,480 | 31,142 | +662 |
+| `cmd` | 23,850 | 25,061 | +1,211 |
+| `ledger` | 15,923 | 15,923 | 0 |
+| `control`, which replaced parts of `launch` and `site` | 0 | 10,916 | +10,916 |
+| `job` | 10,314 | 10,760 | +446 |
+| `view` | 6,758 | 7,113 | +355 |
+| `item` | 6,568 | 6,613 | +45 |
+| `sys` | 5,662 | 6,338 | +676 |
+| `status` | 4,139 | 4,333 | +194 |
+| `topology` | 2,277 | 2,519 | +242 |
+| `window` | 1,784 | 1,785 | +1 |
+| **all** | **481,122** | **508,769** | **+27,647** |
+
+### What was removed
+
+| change | commits | tokens |
+|---|---|---|
+| `sys/timed` has the waits with a limit | 646d6d77, 058bdfb8 | -78 |
+| the mount and the handover share a parser of `/proc/PID/stat` | c9f84a55 | -19 |
+| `loadertest` is in `testbed`. That is only a move: the program never held it. | b7513cf6 | -313 |
+
+I expected about a thousand from the waits. But a call is little shorter than the `select` that it replaces, and the package has 350 tokens.
+Each caller keeps its limit, and counts a suspension or not as it did. The root's `within` stays, since it runs on the simulation's clock, and so does the epilog's poll, whose limit is in real time.
+
+| also tried | result |
+|---|---|
+| `deadcode`, and a search by `go/types` for what is never called, read or written | Nothing is dead. `ledger.NewHeap`, `status.Summarize`, `Root.Unkept` and `fuse.IncompleteAt` serve tests of other packages. |
+| runs of 34 tokens that stand twice, and of 62 with names ignored | 37 and 25 pairs, the longest of 117 tokens. Most are tables and commands' declarations. I read seven of the others, and to join any would save a few dozen tokens at most. |
+| functions with one name in two packages | Of 27 names that I read, three have the same body twice, of 45 tokens or fewer. They stay. |
+| `root/secure.go` as a use of `root/walk.go` | Read, and not built. Securing goes in batches with rests, follows no symlink, leaves out what the memory has, and never tries again. The walk would need a hook for each. |
+| `control`, `launch/hosts`, `launch/submit`, `launch/wrap`, `root/queue` and `root/delegate.go` | The searches found one repeat, of 42 tokens. Only half of `submit` was also read. |
+
+### What would reach the goal
+
+None of these was cut. Tokens are those of the files named, at 058bdfb8, and hooks elsewhere would add some. Times are from "What could go" above, and were not measured again.
+
+| cut | files | tokens | what users lose |
+|---|---|---|---|
+| the site installation | `site`, its commands, and its files in `launch`, `supervisor` and `status` | 48,747 | `/treecache`, jobs with no treecache command, paths that outlive a job, and job records. |
+| of which, passing the prefix between launches | `site/handover` | 6,097 | A later launch of a job could not take over `/treecache`. |
+| memories | `root/remember`, `image/memory`, `image/kept`, their command | 19,925 | Each launch is a first one: 89 s in place of 30 in the README's test on one machine. |
+| saving snapshots | `image/save`, `image/versions`, their command | 19,329 | The fastest launch, and `submit` with it. Stored snapshots must still open, so part of `versions` would stay. |
+| `submit` | `launch/submit`, `software/frozen.go`, its command | 6,988 | A queued job runs whatever is installed when it starts, and users save snapshots by hand. |
+| serving in place | `supervisor/mountns`, `inplace.go` | 4,584 | Modules and wrapper scripts stay on storage, except at a site. |
+| following Python's imports | `prefetch/imports`, `prefetch/pyc` | 4,444 | A first `import` takes 21.5 s in place of 9.4. |
+| guessing in directories | `plan/directory.go`, `plan/sweep.go` | 4,220 | `cat dir/*` takes 4.8 s in place of 2.6. |
+| warming | `prefetch/warm` | 2,584 | Small `stack` with 16 ranks took 13 s in place of 5. |
+| \* advice on snapshots and lookups | `advice.go`, both `lookups.go`, `savable.go`, `status/snapshot.go` | 3,747 | A large launch is not told how to spare storage, or to start sooner. |
+| \* `doctor` | `launch/doctor`, `site/checkup`, its command | 3,179 | A machine's faults show only in a job's errors. |
+| \* `--readers` | `root/delegate.go`, `storage/split.go` | 2,240 | All input [crosses the root's one link](readers.md). |
+| \* keeping cores awake | `prefetch/cores` | 2,080 | Path searches wait for sleeping cores to wake. |
+| \* the loader's guesses | `prefetch/loader`, `plan/code.go` | 1,865 | An MPI program starts in 1.9 s in place of 1.3. |
+| \* securing environments | both `secure.go` | 1,476 | `conda create` elsewhere can [kill a job](long-jobs.md) at any age. |
+| \* noticing reads around the cache | `mount/bypass` | 1,437 | The report says "served" of a job that mostly read storage. |
+| \* edges of shards | `root/edges.go` | 614 | Some chunks of input that does not fit are [fetched twice](shard-edges.md). |
+| \* fetching input while the stack loads | `root/input.go` | 475 | Sharded input takes 47 to 49 s in place of 44 to 45. |
+| \* `--prometheus` | `status/prometheus.go` | 451 | Centres convert `--json` themselves. |
+
+The ten with a star come to 17,564, which is under half of the gap. With memories they would just close it. The site installation alone would too.
+Either way takes away something that the README offers, so this is a choice of what the product is, and no tidying can make it.
