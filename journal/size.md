@@ -175,7 +175,7 @@ Each caller keeps its limit, and counts a suspension or not as it did. The root'
 |---|---|
 | `deadcode`, and a search by `go/types` for what is never called, read or written | Nothing is dead. `ledger.NewHeap`, `status.Summarize`, `Root.Unkept` and `fuse.IncompleteAt` serve tests of other packages. |
 | runs of 34 tokens that stand twice, and of 62 with names ignored | 37 and 25 pairs, the longest of 117 tokens. Most are tables and commands' declarations. I read seven of the others, and to join any would save a few dozen tokens at most. |
-| functions with one name in two packages | Of 27 names that I read, three have the same body twice, of 45 tokens or fewer. They stay. |
+| functions with one name in two packages | Of 27 names that I read, three have the same logic twice, each in under 60 tokens. They stay. |
 | `root/secure.go` as a use of `root/walk.go` | Read, and not built. Securing goes in batches with rests, follows no symlink, leaves out what the memory has, and never tries again. The walk would need a hook for each. |
 | `control`, `launch/hosts`, `launch/submit`, `launch/wrap`, `root/queue` and `root/delegate.go` | The searches found one repeat, of 42 tokens. Only half of `submit` was also read. |
 
