@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -219,6 +220,30 @@ for thread in threads: thread.start()
 for thread in threads: thread.join()
 print(len(errors))`, "{treecache}", top+"/big")
 	assert.Equal(t, "360\n", r.stdout, r.stderr)
+}
+
+func TestAHiddenReaderGoesOnIfTheMountProcessThatStoppedItDies(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, "head -c 64M /dev/zero >big")
+	c := startCluster(t, 1)
+	reader := startProgram(t, "env", "TREECACHE_PLAIN_ERRORS=1", systemPython, "-c", `import ctypes, os, signal, sys, threading
+cached = os.open(sys.argv[1] + sys.argv[2], os.O_RDONLY)
+os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"x", 0)
+def read():
+    for _ in range(12):
+        try: os.pread(cached, 1, 50 << 20)
+        except OSError: pass
+if os.fork() == 0:
+    PR_SET_DUMPABLE = 4
+    ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
+    threading.Thread(target=read).start()
+    sys.exit()
+if os.WIFSTOPPED(status := os.waitpid(-1, os.WUNTRACED)[1]):
+    os.kill(int(sys.argv[3]), signal.SIGKILL)
+    status = os.wait()[1]
+print(status)`, c.prefix(0), top+"/big", fmt.Sprint(c.child(t, 0, "front")))
+	assert.Equal(t, "0\n", reader.wait(t).ok(t))
 }
 
 // LMDB does without its lock file where that is read-only.

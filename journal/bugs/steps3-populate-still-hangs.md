@@ -19,4 +19,4 @@ A thread that has 8 more failures meanwhile has not left the kernel, and is kill
 
 **Test.** `TestThePopulatingCallsOfProcessesThatProcHidesEnd`. The case was right in 5 of 5 runs.
 
-**Cost.** A hidden reader with 1,100 errors is stopped for 8 s in all. Its parent can see it stop, and if the mount process dies in that second it stays stopped.
+**Cost.** A hidden reader with 1,100 errors is stopped for 8 s in all. Its parent can see it stop. At first it [stayed stopped](hidden-reader-stays-stopped.md) if the mount process died in that second, and [was killed](hidden-threads-killed-for-errors.md) if several of its threads had errors.

@@ -28,6 +28,8 @@ type stopTest struct {
 	stoppedAt map[caller]int
 	// asked says that one of those has had a failure since the last look.
 	asked bool
+	// alarms are the pipes that continue them if this process dies.
+	alarms []int
 }
 
 // killIfPopulating ends a call for which Linux would repeat the read q for ever.
@@ -58,7 +60,7 @@ func (t *stopTest) loopsInKernel(c caller) bool {
 		if len(t.stoppedAt) == 0 {
 			time.AfterFunc(silence, t.resume)
 		}
-		t.stoppedAt[c] = failures
+		t.stoppedAt[c], t.alarms = failures, append(t.alarms, continueOnClose(c)...)
 	default:
 		return false
 	}
@@ -78,5 +80,23 @@ func (t *stopTest) resume() {
 	for c := range t.stoppedAt {
 		_ = unix.Kill(int(c), unix.SIGCONT) // it may have been killed
 	}
+	for _, end := range t.alarms {
+		_ = unix.Close(end)
+	}
 	clear(t.stoppedAt)
+	t.alarms = nil
+}
+
+// continueOnClose returns the ends of a pipe. The kernel sends c SIGCONT when either is closed.
+func continueOnClose(c caller) []int {
+	ends := make([]int, 2)
+	if unix.Pipe2(ends, unix.O_CLOEXEC) != nil {
+		return nil
+	}
+	for _, end := range ends { // these fail only if c has ended
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETOWN, int(c))
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETSIG, int(unix.SIGCONT))
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, unix.O_ASYNC)
+	}
+	return ends
 }
