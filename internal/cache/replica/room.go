@@ -232,7 +232,9 @@ func (r *room) reserve(o protocol.Offer) bool {
 			return true
 		}
 		c.after, c.stake, o.InUse = o.Holder, o.Stake, o.InUse || c.rank == soleInUse
-		if rank := rankOf(o); rank != c.rank {
+		// A late copy keeps its turn. Old ones are placed again in bursts, and the newest would then be the next to go.
+		staysLate := c.rank == lateVital && rankOf(o) == soleVital && r.isLate(c.size)
+		if rank := rankOf(o); rank != c.rank && !staysLate {
 			r.put(c, rank)
 		}
 		return true
