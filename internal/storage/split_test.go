@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -64,11 +65,28 @@ func TestTheRootRefusesWhatChangedAfterAReaderOpenedIt(t *testing.T) {
 		_, _, err := split.read(0)
 		require.NoError(t, err)
 		s.write("data/a", strings.Repeat("x", len(large)))
-		chunk, _, err := split.read(1)
-		require.NoError(t, err)
-		require.Equal(t, "xxx", chunk[:3], "the reader cannot tell")
+		_, _, _ = split.read(1) // whether or not the reader can tell
+		assertRefusal(t, unix.ESTALE, split.validate(0))
 		assertRefusal(t, unix.ESTALE, split.validate(1))
 	})
+}
+
+// The root's stat would pass this read if the reader's mount were of a clone, or had yet to commit the write.
+func TestAReaderGivesNothingOfAFileThatWasWrittenThroughItsOwnMount(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]site{"local": onTmpfs(t), "FUSE": onQuirks(t, &quirks{cacheLife: time.Hour})} {
+		s.write("a", large)
+		split := s.start().split("a")
+		_, _, err := split.read(0)
+		require.NoError(t, err, name)
+		f, err := os.OpenFile(s.top+"/a", os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = f.WriteAt([]byte("x"), item.ChunkSize)
+		require.NoError(t, errors.Join(err, f.Close()))
+		_, _, err = split.read(1)
+		assert.ErrorContains(t, err, "has changed on this machine's mount", name)
+		assert.False(t, ServedNothing(err), name)
+	}
 }
 
 func TestAReaderPassesOverItsClientsOldPages(t *testing.T) {
