@@ -13,3 +13,5 @@ Case: `recovery3-read-outage-kills-file`. Section: 10. Status: limit.
 **Tried and wrong.** A read past the file's end would probe without being a fetch, but a FUSE client answers that by itself. It was not built.
 
 **A limit.** A request whose reply is lost looks like one that failed, so each must count, and a fourth would break promise 2. The script still shows it.
+
+An independent tester (a model) agrees that it is a limit, by running the script and by reasoning.
