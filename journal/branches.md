@@ -83,3 +83,14 @@ No PBS server was run, and no real job was large enough for branches of 50.
 
 - Under Slurm, `srun` itself has a connection to each host. So has the user's own.
 - Every host's lines still end at the launcher, though it has a connection to only a few.
+
+## On a quiet machine
+
+`go test ./internal/launch -run XXX -bench StartAndEnd -benchtime 1x` at e5564d6c, three runs. The schedulers are mocks, ten hosts are dead, and one task in 100 is late by 2 s.
+
+| start and end, seconds | 10,624 hosts | 20,000 | threads; processes; descriptors, at most |
+|---|---|---|---|
+| `srun` | 4.7, 4.8, 4.9 | 5.0, 5.2, 5.3 | 23; 13; 47 |
+| `ssh` | 6.8, 7.8, 7.9 | 8.1, 8.4, **10.1** | 41; 19; 73 |
+
+So one run of twelve missed the 10 s. All the mocked hosts share that machine's cores.

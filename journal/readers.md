@@ -104,3 +104,10 @@ So ranks count as few only if one reader's share of that rate could serve them. 
 - A slow replica makes healthy readers look slow, and they rest. The root then reads alone, as it does without the flag.
 - Shuffled reads of input that is not named do not look like shards, and stay with the root.
 - It has not run on separate machines, or on real NFS or Lustre.
+
+## On a quiet machine, and on forty
+
+`tcbench netns --machines 8 --link 1Gbit --ranks 2 --compute --workload parts --bytes 2GB --files 4`, three runs each in turn.
+One reader took 17.4, 19.2 and 19.8 s (3c9ca501), and eight took 7.3, 7.4 and 9.9 s (e5564d6c). In the three slowest runs the machine's host was short of cores.
+
+[The main job on 40 machines](where-the-time-goes.md#with-several-readers) kept storage at 96% of its cap during the hold.
