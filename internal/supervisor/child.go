@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -201,7 +203,7 @@ func (c *child) listen(status *os.File) {
 func childEnviron(nodes int) []string {
 	environ := os.Environ()
 	if os.Getenv("GOMAXPROCS") == "" {
-		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes)))
+		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes, limit(unix.RLIMIT_NPROC))))
 	}
 	return environ
 }
@@ -217,11 +219,12 @@ func timerSlack(nodes int) time.Duration {
 
 // coreShare returns how many cores each child may use. If it had more than its node's
 // share of the machine, Go's scheduler would spend them spinning in search of work.
-func coreShare(cores, nodes int) int {
+// Each core costs threads, so a tight limit on those allows fewer. Up to seven need only the smallest warmer.
+func coreShare(cores, nodes, threadLimit int) int {
 	if nodes >= cores {
 		return 1
 	}
-	return min(max(cores/nodes, 2), 32)
+	return min(max(cores/nodes, 2), 32, max(threadLimit/32, 7))
 }
 
 // An Inheritance is what a node's process has from the supervisor.

@@ -60,8 +60,18 @@ func (l Load) threads() (all, later int) {
 	if l.InPlace {
 		processes++
 	}
-	later = l.StorageCalls + l.Nodes*2*coreShare(cores, max(l.Nodes, 1))
+	later = l.StorageCalls + l.Nodes*threadsForCores(coreShare(cores, max(l.Nodes, 1), limit(unix.RLIMIT_NPROC)))
 	return launcherAndSupervisor + min(cores, l.Nodes) + l.Nodes*processes*few + l.Ranks + later, later
+}
+
+// threadsForCores returns how many a node makes to use so many cores: one on each for the
+// mount process and the cache process, and the warmer's, which has eight lanes on every fourth.
+func threadsForCores(cores int) int {
+	if cores < 4 { // nodes that crowd a machine are not refused for a warmer that may never start
+		return 2 * cores
+	}
+	const besideLanes = 10
+	return 2*cores + 8*(cores/4) + besideLanes
 }
 
 // ranksThreadLimit returns the most that a rank's soft `ulimit -u` may be. Linux holds all of a user's threads against the limit
