@@ -987,3 +987,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`submit-marks-wrong-comment`](submit-marks-wrong-comment.md) | `treecache submit` left a heterogeneous job with no mark, or put the mark in a script's argument |
 | fixed | [`refused-storage-that-root-lacks`](refused-storage-that-root-lacks.md) | Refused storage, or a nested automount, that the root node lacks looked empty |
 | fixed | [`site-unknown-user-fails-plain-job`](site-unknown-user-fails-plain-job.md) | A job that never used the cache failed if its first node could not look up its user |
+| fixed | [`wide-warmer-uses-up-threads`](wide-warmer-uses-up-threads.md) | On a node with many cores, a job that `ulimit -u` had room for crashed its cache process |
