@@ -9,3 +9,5 @@ Case: `ranks-part-ways-late`. Status: limit.
 But until that moment the job looks exactly like one that goes on in step and never wants them. To fetch them first would make every large first launch wait for all of its software. A refusal would stop those too.
 
 **Remedy.** `--preload` of the software, with which the case was right.
+
+An independent tester (a model) agrees that it is a limit, by running the script and by reasoning.

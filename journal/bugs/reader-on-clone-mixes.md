@@ -12,7 +12,7 @@ Case: `reader-on-clone-mixes`. Section: 3. Status: open.
 That ends the case of a write through the reader's own mount, to a clone or not yet committed, if that client's stamps show it. The test is `TestAReaderGivesNothingOfAFileThatWasWrittenThroughItsOwnMount`.
 Those stats are not charged to `--storage-ops`, so a FUSE client that caches no attributes makes one uncounted operation for each chunk.
 
-**Tried.** A forced stat would end all of it. It is in the commit "Try a forced stat on the reader after each read". Six readers preloaded 800 chunks, in one run each on a busy machine:
+**Tried.** A forced stat would end all of it. It is in 7cadaf84. Six readers preloaded 800 chunks, in one run each on a busy machine:
 
 | the reader's stat | operations, at 250 a second | at 2,000 a second |
 |---|---|---|
