@@ -133,8 +133,14 @@ func ownDirOn(table mountTable, m *mount) (dir string, ok bool) {
 	if table.covering(dir) != m { // a home on other storage may be stalled
 		return "", false
 	}
-	dir, err := filepath.EvalSymlinks(dir)
-	return dir, err == nil && table.covering(dir) == m
+	way := m.point
+	for name := range strings.SplitSeq(strings.TrimPrefix(dir, m.point), "/") {
+		way = filepath.Join(way, name)
+		if info, err := os.Lstat(way); err != nil || !info.IsDir() { // so may the storage that a symlink leads to
+			return "", false
+		}
+	}
+	return dir, true
 }
 
 // probe reports whether it could make a directory in dir, and fills r in from its stamp.

@@ -13,14 +13,22 @@ import (
 )
 
 func TestTheClockIsReadInTreecachesOwnDirectoryIfThatStorageHasOne(t *testing.T) {
-	for _, elsewhere := range []bool{false, true} {
+	for _, layout := range []string{"plain", "linked out", "linked out and back"} {
+		elsewhere := layout != "plain"
 		top, longAgo := t.TempDir(), time.Unix(1e9, 0)
 		table := mountTable{"/": {point: "/", class: local}, top: {point: top, fsType: "nfs"}}
 		own := filepath.Join(top, "home", owned.SecretsDir)
 		require.NoError(t, os.MkdirAll(filepath.Dir(own), 0o700))
-		if elsewhere {
+		switch layout {
+		case "linked out":
 			require.NoError(t, os.Symlink(t.TempDir(), own))
-		} else {
+		case "linked out and back":
+			// The way through other storage, which may be stalled, is not taken even to find that it leads back.
+			other := t.TempDir()
+			require.NoError(t, os.Mkdir(top+"/home/state", 0o700))
+			require.NoError(t, os.Symlink(top+"/home/state", other+"/back"))
+			require.NoError(t, os.Symlink(other+"/back", own))
+		default:
 			require.NoError(t, os.Mkdir(own, 0o700))
 		}
 		t.Setenv("HOME", filepath.Join(top, "home"))
