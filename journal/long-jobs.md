@@ -18,10 +18,13 @@
 
 **Gain.** On three Slurm nodes, a hard link was made 12 s into a job. With `--secure-after 2s` the late import worked, for 110 calls in all. With 0, the ranks were killed, after 59. It was not run at full size.
 
+An independent tester (a model) secured a venv and its base, of 786 names and 60 MB, on three nodes. It was run with a launch memory, with small caches, with the root's cache process killed twice, with storage failing or stalled, and with files removed and linked meanwhile.
+No rank had an error or a wrong byte, nothing was fetched a third time, and securing neither grew the memory nor slowed the job's end. It [took too much of small caches](bugs/securing-outgrows-small-caches.md).
+
 **What remains.** A change in the first minutes still kills the job, so the two bugs stay open. So does one to a file that input has since pushed out of the caches, or whose replicas are both lost: that is what digests would mend.
 A site's automatic cache secures only environments that it knew of at its start. Other software, such as a Julia depot, is not secured.
 
 ## The clock
 
-A launch reads storage's clock by making a directory, which changed a directory that another job might have yet to list. It now does so in `~/.local/state/treecache`, if that exists and is on the same file system.
+A launch reads storage's clock by making a directory, which changed a directory that another job might have yet to list. It now does so in `~/.local/state/treecache`, if that exists on the same file system, with no symlink on the way.
 On any other storage [the bug](bugs/review-launch-changes-directory.md) remains.

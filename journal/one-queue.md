@@ -25,6 +25,8 @@ Lookups and overdue reads still take turns. With one order by due time, each loo
 The first version widened a stuck window at any event, and not on its 125 ms tick, and looked at the queue after each reservation. Two simulations then failed, one with a slowest call of 14 s for 6.5.
 With both put back they gave the old times to the nanosecond. So those tests turn on the order of events.
 
+The schedule began a large directory's checks early, wherever the trace had them. They now begin at most 2,048 checks ahead, so a trace that ends with such a directory may take longer. That was not measured.
+
 The queue saves 233 tokens, where 2,000 were hoped for. The lines, windows and batches are as large as before, and a pure core needs a driver.
 
 ## Figures

@@ -853,6 +853,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
 | fixed | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
 | fixed | [`listed-huge-directory-hides-name`](listed-huge-directory-hides-name.md) | Once a huge directory had been listed, a name that storage has and does not list was "not found" |
+| fixed | [`clock-follows-link-to-stalled-storage`](clock-follows-link-to-stalled-storage.md) | With `~/.local` linked to stalled storage, recent files on healthy storage gave `ESTALE` |
+| fixed | [`securing-outgrows-small-caches`](securing-outgrows-small-caches.md) | Securing fetched 32 MiB into caches that keep 27 |
 | fixed | [`crowd-passes-late-listing`](crowd-passes-late-listing.md) | 800 readers of a directory whose listing takes 17 to 24 s got `EIO` |
 | limit | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
 | fixed | [`core-long-name-is-skipped`](core-long-name-is-skipped.md) | A file whose name had over 255 bytes was listed but silently skipped |

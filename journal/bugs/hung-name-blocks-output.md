@@ -10,3 +10,5 @@ Later first lookups in that directory then wait behind the creation.
 
 **Tried.** A plain lookup in place of the forced one freed the neighbours, and the output still waited. A lookup that the server has taken cannot be given up, and a listing does not show which names will hang.
 Only never to look at a directory before ranks name it would end this. Jobs that write below their working directory [would then get `ESTALE`](../pins-at-planning.md).
+
+An independent tester (a model) agrees, by running the script and by reasoning: nothing shows before ranks start which lookup will hang, so no launch can be refused for it.
