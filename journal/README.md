@@ -392,6 +392,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [eighth-independent-check](eighth-independent-check.md) | Do they hold with new fronts, hedges, and packs that jobs share? |
 | [ninth-independent-check](ninth-independent-check.md) | Do they hold at 500 nodes, under Slurm, and with files of earlier builds? |
 | [tenth-independent-check](tenth-independent-check.md) | Do they hold now that answers wait for rounds of looks? |
+| [eleventh-independent-check](eleventh-independent-check.md) | Do they hold with several readers, secured environments and submitted jobs? |
 | [eased-tests](eased-tests.md) | Were the tests that were made easier changed rightly? |
 | [chance-failures](chance-failures.md) | Why did unit tests fail now and then? |
 | [pool-of-cores](pool-of-cores.md) | How are tests that count or time kept from starving? |
