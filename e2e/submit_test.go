@@ -143,6 +143,7 @@ PYTHONPATH=$link try python scripts/show.py
 try cat {treecache}$PWD/mesh.e4
 try --chdir=.. python link/show.py
 try python app
+try -n1 python show.py : -n1 python app
 try python {treecache}$PWD/app
 try xargs -a /dev/null python show.py
 try xargs -a /dev/null python -m show
@@ -159,8 +160,8 @@ pth=$(dirname $package)/editable.pth; echo $PWD/src >$pth
 jobs+=,$(held editable --wrap='treecache run -q -- srun python edited.py || echo refused')
 rm $pth; edit 2
 me scontrol release $jobs; await idle; cd /shared; cat logs/{ways,editable}.out; cat logs/errors >&2`)
-	assert.Equal(t, "1\n1\nfound\nrefused\nrefused\nmain 1\nrefused\nrefused\n1\nrefused\nrefused\nrefused\n1\nrefused\n", c.stdout)
-	assert.Equal(t, 3, strings.Count(c.stderr, "leads to live code"))
+	assert.Equal(t, "1\n1\nfound\nrefused\nrefused\nrefused\nmain 1\nrefused\nrefused\n1\nrefused\nrefused\nrefused\n1\nrefused\n", c.stdout)
+	assert.Equal(t, 4, strings.Count(c.stderr, "leads to live code"))
 	assert.Equal(t, 4, strings.Count(c.stderr, "by a relative path, which leads"))
 	assert.Contains(t, c.stderr, "an editable install")
 }

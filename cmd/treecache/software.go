@@ -33,7 +33,7 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 	var others [][]string
 	for at := len(command) - len(ranks) + 1; at < len(command); at++ {
 		if slices.Contains(line.Programs, at) || command[at-1] == wrap.ExecMark {
-			others = append(others, job.Fill(command[at:], ""))
+			others = append(others, command[at:])
 		}
 	}
 	workDir, cached := strings.CutPrefix(line.WorkDir, job.PrefixMark)

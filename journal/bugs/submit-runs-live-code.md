@@ -20,6 +20,8 @@ By its code, a step after `treecache start` also missed a working directory that
 
 **Cost.** A program that is no interpreter is refused a relative `.py` or `.sh` argument in frozen code, even if that is only its configuration. The message gives the path to type.
 
-**Not changed.** A second program on one `srun` line is not checked. Nor can a launch know that a console script adds the working directory to `sys.path`.
+Each further program on one `srun` line is checked in the same way.
+
+**Not changed.** A launch cannot know that a console script adds the working directory to `sys.path`.
 
 **Test.** `TestEveryWayToFrozenCodeIsServedOrRefused`.

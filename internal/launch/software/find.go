@@ -23,7 +23,7 @@ import (
 type Search struct {
 	// Command is the ranks' own, without their launcher, or nil if it is not known. It and Environ may hold job.PrefixMark.
 	Command, Environ []string
-	// Others are the commands of the further programs on the launcher's line, with no marks.
+	// Others are the commands of the further programs on the launcher's line. They may hold marks too.
 	Others [][]string
 	// Editables are those of a frozen environment, which the live one may have lost. See the function.
 	Editables map[string]bool
@@ -125,7 +125,7 @@ func Find(spec *job.Spec, typed Search) Found {
 	f.program = job.Inspect(s.Command, s.Environ, f.WorkDir, f)
 	f.programs = []job.Program{f.program}
 	for _, command := range s.Others {
-		f.programs = append(f.programs, job.Inspect(command, s.Environ, f.WorkDir, f))
+		f.programs = append(f.programs, job.Inspect(job.Fill(command, ""), s.Environ, f.WorkDir, f))
 	}
 	f.Interpreter = f.program.Interpreter
 	home := job.Getenv(s.Environ, "HOME")

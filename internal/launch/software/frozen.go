@@ -73,7 +73,14 @@ func (f Found) CheckFrozenCode() error {
 	if f.WorkDirCached {
 		workDir = job.PrefixMark + workDir
 	}
-	return f.Installed.checkFrozenCode(f.finder.typed, f.finder.program, workDir)
+	s := f.finder.typed
+	for i, command := range slices.Concat([][]string{s.Command}, s.Others) {
+		s.Command = command
+		if err := f.Installed.checkFrozenCode(s, f.finder.programs[i], workDir); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkFrozenCode takes the marks of s and workDir into account.
