@@ -36,7 +36,7 @@ The tickets are gone. With ordinary calls in its place, the simulated tests of a
 
 **Two cases are not covered**, and only a stat by the reader after each read could show them. Both need a writer during the job that the root's storage does not hear of:
 a reader that has mounted a clone, under the same source name and with the same inode numbers and stamps, which is then written to; and a FUSE server that shows its own machine's writes to direct reads before it commits them.
-A tester has since reproduced the first, and [mended both in part](bugs/reader-on-clone-mixes.md). The manual states what is left as a condition of the flag.
+A tester reproduced the first, so [each reader now makes a forced stat too](bugs/reader-on-clone-mixes.md). That costs a quarter more operations or worse, and the figures in this entry are from before it.
 
 ### Faults
 

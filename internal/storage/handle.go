@@ -33,6 +33,8 @@ type handle struct {
 	forcers    atomic.Int32
 	validation groupStat
 	witness    atomic.Pointer[witness] // of a directory; see leadsElsewhere
+	// readersStat is apart from validation, since it does not look at the directories above, and this node may become the root.
+	readersStat groupStat
 	// matches says that storage has shown it to be the snapshot's version. See matchOnce.
 	matches atomic.Bool
 	// stretch is the hole or the data that a read of a sparse file has met last. It lasts only as long as

@@ -33,7 +33,7 @@ func (r *Reader) ReadUnvalidated(ctx context.Context, key item.Key, file item.En
 			err = c.matchOnce(h, file)
 		}
 		if err == nil {
-			err = cmp.Or(c.readRange(nil, h, file, got, size), got.check(size), h.looksUnchanged(file))
+			err = c.readUnchanged(h, file, got, size)
 		}
 		if err != nil {
 			return hopeless{errors.New(err.Error())} // it is no refusal, since only the root judges
@@ -43,19 +43,22 @@ func (r *Reader) ReadUnvalidated(ctx context.Context, key item.Key, file item.En
 	return item.Answer{Body: buf[:got.n], Hole: got.hole}, int(c.progress.steps.Load()), err
 }
 
-// looksUnchanged fails if this machine's client knows of a change, which the root's stat misses if this mount is a clone's,
-// or shows writes that it has yet to commit. A write here voids the client's attributes, so the stat need not be forced.
-// To force it would take nearly an operation for each chunk; see journal/bugs/reader-on-clone-mixes.md.
-func (h *handle) looksUnchanged(file item.Entry) error {
-	if h.mount.class != local && !h.mount.fuse() { // a direct read commits such writes, and each stat may go to storage
-		return nil
-	}
-	st, err := statx(h.fd, h.mount, unix.AT_STATX_SYNC_AS_STAT)
+// readUnchanged fills got, and fails if this machine's storage then has another version. The root's stat misses that if this
+// mount is a clone's, or shows writes that it has yet to commit. Reads that are under way together share the stat.
+func (c *call) readUnchanged(h *handle, file item.Entry, got *extent, size int) error {
+	var readErr error
+	read := func() { readErr = c.readRange(nil, h, file, got, size) }
+	st, err := h.readersStat.validate(patient{}, read, func() (stat, error) { return c.settled(h) })
 	if err == nil && (st.Ctime != file.Ctime || st.Size != file.Size) {
 		return errors.New("the file has changed on this machine's mount")
 	}
-	return err
+	return cmp.Or(readErr, err, got.check(size))
 }
+
+// patient is the Turn of a reader's read, whose stat waits for the others.
+type patient struct{ alone }
+
+func (patient) IsBusy() bool { return true }
 
 // matchOnce fails unless this machine's storage has itself said that h is the snapshot's version, and reads of h go to storage.
 // Cached pages could hold a local writer's bytes, of which the root's stat would know nothing.

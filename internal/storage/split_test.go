@@ -41,7 +41,7 @@ func (s splitReader) validate(index uint32) error {
 	return errors.Join(err, answer.Err())
 }
 
-func TestASplitReadGivesTheFileForOneOperationAChunk(t *testing.T) {
+func TestALoneSplitReadGivesItsChunkForAReadAndAStat(t *testing.T) {
 	everywhere(t, func(t *testing.T, s site) {
 		s.write("data/a", large)
 		split, got := s.start().split("data/a"), ""
@@ -51,7 +51,7 @@ func TestASplitReadGivesTheFileForOneOperationAChunk(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, split.validate(index))
 			if got += chunk; index > 0 {
-				assert.Equal(t, 1, operations)
+				assert.Equal(t, 2, operations)
 			}
 		}
 		assert.True(t, got == large)
@@ -87,6 +87,19 @@ func TestAReaderGivesNothingOfAFileThatWasWrittenThroughItsOwnMount(t *testing.T
 		assert.ErrorContains(t, err, "has changed on this machine's mount", name)
 		assert.False(t, ServedNothing(err), name)
 	}
+}
+
+// The root's stat would not show that, if the reader has mounted a clone.
+func TestAReaderGivesNothingOfAFileThatAnotherMachineHasWritten(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("a", large)
+	split := s.start().split("a")
+	_, _, err := split.read(0)
+	require.NoError(t, err)
+	s.write("a", strings.Repeat("x", len(large)))
+	_, _, err = split.read(1)
+	assert.ErrorContains(t, err, "has changed on this machine's mount")
 }
 
 func TestAReaderPassesOverItsClientsOldPages(t *testing.T) {

@@ -119,7 +119,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch3-other-case-changed-is-missing`](launch3-other-case-changed-is-missing.md) | On storage that ignores case, a changed file was "not found" by its other spelling |
 | fixed | [`steps3-other-case-output-fails-job`](steps3-other-case-output-fails-job.md) | A new name that differs from a listed one only in case gave `ESTALE` |
 | fixed | [`hole-of-other-tree-gives-zeros`](hole-of-other-tree-gives-zeros.md) | A reader that became the root gave zeros for data, if it had opened a sparse file during a swap |
-| open | [`reader-on-clone-mixes`](reader-on-clone-mixes.md) | With `--readers`, ranks get a clone's bytes if one node has mounted that, and another machine writes to it |
+| fixed | [`reader-on-clone-mixes`](reader-on-clone-mixes.md) | With `--readers`, ranks get a clone's bytes if one node has mounted that, and another machine writes to it |
 
 ## 4. Two things are taken for one
 
