@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug that has been worked on has a file here, named after its case: the script that first showed it. An open bug's script is in `testbed/known/testdata`, and `go run ./testbed/known` runs it.
+Each bug that has been worked on has a file here, named after its case: the script that first showed it. An open bug's script is in `testbed/known/testdata`, unless its row says otherwise, and `go run ./testbed/known` runs it.
 [Some of them do not show at a centre's installation](../centre-runs.md#what-it-mends).
 A row is `open`, `fixed`, `refused` (the launch stops before any rank runs) or a `limit` (no fix exists, or real attempts failed; it keeps its script).
 An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 fixed were written afterwards, from their cases and that change.
@@ -481,6 +481,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 |---|---|---|
 | limit | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
 | open | [`shell-ranks-starve-root`](shell-ranks-starve-root.md) | Shell ranks that work on slow storage flood it, and reads through the cache fail |
+| open | [`later-program-runs-live-code`](later-program-runs-live-code.md) | A later program on a launcher's line is checked against the first one's working directory, and so can load live code. It has no script. |
+| open | [`unstartable-host-taken-for-down`](unstartable-host-taken-for-down.md) | A script exited 0 though a step had missed its file, on a host where treecache could start nothing. It has no script. |
+| limit | [`program-adds-working-directory`](submit-runs-live-code.md) | A program that itself adds the working directory to `sys.path` imports live code. It has no script. |
+| open | [`flux-script-host-keeps-mount`](flux-kills-lingering-agents.md) | If a Flux script does not call `stop`, its own host keeps a dead mount. `TestACacheEndsWithFluxsScript` shows it on a real Flux. |
+| open | [`down-hosts-delay-end`](walled-host-taken-for-down.md) | A script's end waits up to 10 s for every 32 hosts that are down. It has no script. |
+| open | [`overloaded-errors-outlast-outage`](errors-outlast-outage.md) | On overloaded cores, `EIO` can come over 5 s after an outage. `tcfault scenarios storage-fail` shows it. |
+| open | [`shards-slow-to-pacing-floor`](../eleventh-independent-check.md#findings) | Shards of input that outgrows the caches can slow to 0.7 MB/s a node. It has no script. |
 | fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
 | fixed | [`memory-test-spans-a-rest`](memory-test-spans-a-rest.md) | A test of damaged memories failed now and then on a busy machine |
 | fixed | [`memory2-dotdot-skips-snapshot-owner`](memory2-dotdot-skips-snapshot-owner.md) | A snapshot named with `..` skipped the check of who had made it |

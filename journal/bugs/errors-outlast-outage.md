@@ -17,3 +17,4 @@ Such a thread must now name a path, and have woken since.
 **What remains on overloaded cores.** An independent tester (a model) ran the scenario at a load of 200 to 500 on 32 cores. Alone, the last `EIO` came 4.6 s and 5.4 s after the outage with the one queue, and 4.8 s at d0525c56. The scenario allows 5.
 Side by side, each failed three runs of four, some of which also ran out of threads. So the queue is not shown to be the cause.
 The late errors all said "did not arrive in time". A deadline runs from an item's first waiter, so a new call fails at once if the root has yet to come to an item that was first wanted 25 s ago. That is not mended.
+CI does not run this scenario. What remains has the open row `overloaded-errors-outlast-outage`.

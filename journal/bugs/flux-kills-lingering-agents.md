@@ -10,6 +10,6 @@ They waited 3 s for further ranks, and then 3 s for the return of that host's ag
 **Fix.** An agent that refuses calls is only asked twice. In two runs of two, the other three hosts then left nothing, as at d0525c56.
 
 **What is left.** The script's own host keeps a dead mount until the user's next launch there, also as at d0525c56. So that test still fails on a real Flux.
-To end within 1.5 s, its agent would have to give up the wait that protects ranks which are saving their work. That was not tried.
+To end within 1.5 s, its agent would have to give up the wait that protects ranks which are saving their work. That was not tried, and it has the open row `flux-script-host-keeps-mount`.
 
 **Test.** `TestHowLongHostsStayForOneThatNeverLingers`.

@@ -19,7 +19,7 @@ A firewall that lets in only `ssh` would do the same.
 | 257 | 5 s | 95 s | 22 s, and 10 s |
 | 2,000 | 5 s | 635 s | 82 s, and 10 s |
 
-A run on a running cache [tries only 32 shells](run-outwaits-down-hosts.md), where it tried 256. So among more silent hosts, only `stop` or the outer `run` is sure to find such a one.
+That cost has the open row `down-hosts-delay-end`. A run on a running cache [tries only 32 shells](run-outwaits-down-hosts.md), where it tried 256. So among more silent hosts, only `stop` or the outer `run` is sure to find such a one.
 
 **Test.** `TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt`, and on real hosts `TestAHostThatIsUpWithoutItsCacheFailsAScriptThoughItsChosenNetworkIsDown`.
 
