@@ -103,3 +103,7 @@ This is **one run** of 3c9ca501, on 40 machines of the same kind. They have only
 | 14 | That machine's shards. |
 
 So storage and the root's link are no longer what the job waits for after the hold. **The next thing to profile is the software's phase on a node, and on the root's above all.**
+
+### After readers had to check their own reads
+
+[A reader now forces a stat too](bugs/reader-on-clone-mixes.md). **The question for the same cluster:** what does that cost the main job, with the 16 readers that the report advises?
