@@ -86,3 +86,8 @@ At cafb4970 it passed in 1,889 s on 32 cores with little else running, of which 
 An earlier run, beside much other work, failed `TestRealTrainingIsTheSameWithAndWithoutTheCache`. The job with **no cache** had its `srun` ended, with the message that SIGTERM or SIGHUP gives. The sender is unknown.
 Process IDs wrap often on such a machine, so a signal to a stale ID from outside the test is suspected, and not proven.
 Signals were traced in the next run, by the kernel's `signal_generate` event, and the failure did not recur.
+
+## A failure under the race detector
+
+`TestAJobWithNoRootSaysSo` failed once at 09e7c8d7: the read failed in time, but did not say that there was no root. The open bugs' scripts of another run were loading the machine, whose host also took 30% of its time, and the package took 237 s.
+That message needs a notice from the last 5 s, so a starved cache process would explain it. That is inferred. The test then passed 20 times of 20 under the race detector, and was not changed.

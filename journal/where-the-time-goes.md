@@ -107,3 +107,23 @@ So storage and the root's link are no longer what the job waits for after the ho
 ### After readers had to check their own reads
 
 [A reader now forces a stat too](bugs/reader-on-clone-mixes.md). **The question for the same cluster:** what does that cost the main job, with the 16 readers that the report advises?
+
+This is **one run** of 09e7c8d7, on 40 other machines, with the command above and `--readers=16`. So the build, the number of readers and the machines all differ.
+
+| | 40 readers, 3c9ca501 | 16 readers, 09e7c8d7 |
+|---|---|---|
+| **the slowest rank, s** | 321.5 | **454.9** |
+| over storage's limit of 160 s | 2.0 | 2.8 |
+| the root's link alone, with one reader | 288 | 268 |
+| the hold; storage's operations a second in it | 192; 1,927 | 243; 1,746 |
+| operations in all; of other machines than the root's | 379,476; 210,977 | 435,367; 256,339 |
+| times that the network carried the input in the hold | 1.5 | 2.4 |
+| software done: half of the machines; 90%; the last | 240; 265; 308 | 298; 400; 436 |
+| input done | 263; 287; 322 | 318; 416; 455 |
+| the most fetches of one item | 1 | **2, with no fault dealt** |
+
+Every byte was right, and no call failed. The hold grew by 51 s. The readers' stats explain about 23 of those, and the root's host took 22% of its cores' time.
+With fewer readers than nodes, each chunk also makes a trip from its reader to its replica.
+
+**The larger loss is the tail:** several machines took 165 to 193 s over software that took the middle one 54. They were 15% idle and 13% waiting for their disks, and their hosts took little. Their ranks needed 42 to 54 CPU seconds, against 35.
+Neither that nor the second fetch was traced. One reader was not run on these machines, so **these runs do not show how much `--readers` gains for the whole job.** They show only a hold that is shorter than one link would allow.
