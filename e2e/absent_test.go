@@ -205,3 +205,21 @@ export TREECACHE_TMP_DIR=$1; for command in "run -q -- true" stop "run -q -- tru
 func TestACacheEndsWithAJobThatNeverStopsIt(t *testing.T) {
 	inCentre(t, `batch --nodes=1 --wrap 'eval "$(treecache start -q)"; treecache run -- true'; await clean`)
 }
+
+func TestAHostIsNotTakenForDownIfNoShellCanBeStartedAnywhere(t *testing.T) {
+	for name, c := range map[string]struct{ shell, submit, flags string }{
+		"srun": {"srun", "batch -N4 --wrap", ""},
+		"ssh":  {"ssh", "on n1 as-user sh -c", "--hosts hosts --remote-shell bin/frail"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, pausing+killingAgents+`echo n1 n2 n3 n4 >hosts
+printf '#!/bin/sh\n[ ! -e broken ] && exec %s "$@"' $(on n1 as-user sh -c 'command -v `+c.shell+`') >bin/frail; chmod +x bin/frail
+[ `+c.shell+` = ssh ] || cp bin/frail bin/srun
+`+c.submit+` 'treecache run -q `+c.flags+` -- sh -c "pause; touch broken"; echo $?' &
+paused; `+n3IsReady+`; end_agent n3
+resume; wait $!; rm broken; sweep n3`)
+			assert.Equal(t, "1\n", centre.stdout)
+			assert.Contains(t, centre.stderr, "n3 may have been up without its cache")
+		})
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -74,7 +74,7 @@ func TestACacheProcessIsReplacedWhileItsDiskIsStalled(t *testing.T) {
 			// A process cannot end while one of its threads waits to write, and so its links stay open.
 			struck := c.child(t, 0, "cache")
 			shell(t, dir, "cmp spilled "+c.prefix(0)+dir+"/spilled")
-			require.Eventually(t, proc.ID(struck).Blocked, patience, time.Millisecond)
+			require.Eventually(t, procfs.ID(struck).Blocked, patience, time.Millisecond)
 			strike(t, struck)
 			began := time.Now()
 			var readers []*process

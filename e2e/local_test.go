@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -31,7 +31,7 @@ func filesNamed(t *testing.T, names ...string) (dir string) {
 
 // processesMentioning returns the live nodes and shells that have text in their command line.
 func processesMentioning(text string) (pids []int) {
-	for _, pid := range job.OtherProcesses() {
+	for _, pid := range procfs.Others() {
 		dir := fmt.Sprint("/proc/", pid)
 		// To read the command line of a stranger that is stuck in a page fault is to get stuck too.
 		if name, _ := os.ReadFile(dir + "/comm"); !slices.Contains([]string{"treecache\n", "exe\n", "sh\n"}, string(name)) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/testbed/account"
 )
 
@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(passVariable) != "" {
 		memories, _ := os.MkdirTemp("", "treecache-e2e-memory-") // or they would fill the user's own
 		_ = os.Setenv("TREECACHE_MEMORY", memories)
-		_ = os.Unsetenv(fuse.PlainErrorsVariable) // it is for this process, and not for the programs that it starts
+		_ = os.Unsetenv(guard.PlainErrorsVariable) // it is for this process, and not for the programs that it starts
 		code := m.Run()
 		_ = os.RemoveAll(memories)
 		os.Exit(code)

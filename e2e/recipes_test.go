@@ -82,6 +82,9 @@ func TestTheManualsFirstJobReadsItsEnvironmentAndCodeOnce(t *testing.T) {
 	c := followManual(t, smallVenv+copyFromManual(t, "README.md", "Your first job", "job.sh", "submit.sh")+
 		"submit plain sbatch job.sh\nsubmit first "+byManual+"echo 'version = 22' >$package\nsubmit second "+byManual)
 	assert.Equal(t, strings.Repeat("1\n", 8)+strings.Repeat("22\n", 4), c.stdout)
+	for _, caution := range []string{"prefix is temporary", "__file__", "only the prefix"} {
+		assert.NotContains(t, c.stderr, caution)
+	}
 	assert.Equal(t, 1, c.readsOf(t, "plain", "/model.py"))
 	assert.Equal(t, 1, c.readsOf(t, "plain", "/train.py"))
 	for _, job := range []string{"first", "second"} {

@@ -90,7 +90,7 @@ ssh n2 "ls /treecache | grep -x shared; cat /treecache/nope /treecache/shared/st
 JOB
 batch -N2 job
 for point in /far/data /bare; do
-	as-user sbatch --quiet --wait -N2 --output=out job /treecache$point/input || echo failed
+	as-user sbatch --quiet --wait -N2 -w n1,n2 --output=out job /treecache$point/input || echo failed
 	cat out >&2
 done`, "treecache", withItsOwnTop("n1"))
 	assert.Equal(t, "cached\nshared\n"+strings.Repeat("No such file or directory\n", 2)+"failed\nfailed\n", c.stdout)
@@ -106,7 +106,7 @@ cat /treecache/shared/storage/env/data
 ssh n2 "$1"
 JOB
 batch -N2 job 'ls /treecache | grep -x -e data -e link -e shared'
-as-user sbatch --quiet --wait -N2 --output=out job 'echo /treecache/d*/input' || echo failed
+as-user sbatch --quiet --wait -N2 -w n1,n2 --output=out job 'echo /treecache/d*/input' || echo failed
 cat out >&2`, "treecache", withItsOwnTop("n1"))
 	assert.Equal(t, "cached\ndata\nlink\nshared\nfailed\n", c.stdout)
 	assert.Contains(t, c.stderr, `the storage of "/data" was not mounted when and where the job was planned`)
@@ -121,7 +121,7 @@ cat /treecache/shared/storage/env/data
 ssh n2 "echo /treecache$1"
 JOB
 for pattern in '/data/*' '/d*/input' '/shared/fs/nested/*'; do
-	as-user sbatch --quiet --wait -N2 --output=out job "$pattern" || echo failed
+	as-user sbatch --quiet --wait -N2 -w n1,n2 --output=out job "$pattern" || echo failed
 	grep -c 'a rank could not read' out || true
 done
 await idle; await clean`, "treecache")

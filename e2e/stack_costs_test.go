@@ -46,8 +46,8 @@ func TestWhatADeepStackCostsStorage(t *testing.T) {
 	save := func() { treecache(t, "snapshot", "save", stack, "--out", snapshot).ok(t) }
 
 	// With no looks at all, a file takes 3.3 operations to read and 1.2 to check. The budgets leave room for busy cores, whose rounds are smaller.
-	costs("a first launch", 4.15, launch)
-	costs("a second launch", 1.7, launch)
+	costs("a first launch", 4.0, launch)
+	costs("a second launch", 1.65, launch)
 	costs("a first save", 3.5, save)
 	costs("a save of the unchanged tree", 1.35, save)
 }

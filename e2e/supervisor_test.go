@@ -19,6 +19,7 @@ import (
 
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -27,7 +28,7 @@ func (c *cluster) child(t *testing.T, node int, role string) int {
 	t.Helper()
 	pids := processesMentioning(fmt.Sprintf("%s-process %s/%d ", role, c.state, node))
 	// A process that it is starting has its command line for a moment.
-	pids = slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return slices.Contains(pids, proc.ID(pid).Parent()) })
+	pids = slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return slices.Contains(pids, procfs.ID(pid).Parent()) })
 	require.Len(t, pids, 1, "%s", &c.stderr)
 	return pids[0]
 }

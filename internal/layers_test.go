@@ -35,3 +35,14 @@ func TestNoImportRunsUpwards(t *testing.T) {
 		return nil
 	}))
 }
+
+// The deadline and the guard see a request only as an ask.Question, so each can be read and tested with no mount.
+func TestTheMountsLayersKnowNothingOfTheServer(t *testing.T) {
+	for _, dir := range []string{"mount/ask", "mount/deadline", "mount/guard"} {
+		p, err := build.ImportDir(dir, 0)
+		require.NoError(t, err)
+		for _, imported := range slices.Concat(p.Imports, p.TestImports) {
+			assert.NotContains(t, imported, "fuse", dir)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # Contradictions and weakened promises
 
-An independent tester (a model) listed 33 places where the manual of 3cbe8d6 contradicted itself, 24 promises that it had dropped or weakened, and its exceptions to the brief.
+An independent tester (a model) listed 33 places where the manual of 3cbe8d6 contradicted itself, 24 promises that it had dropped or weakened, and its exceptions to the requirements.
 They were settled by reading the code and its tests. Nothing was run for this entry, and no behaviour changed.
 
 ## The contradictions

@@ -6,7 +6,7 @@ In 64 launches with 732 faults and 3.9 million calls, **none of the five promise
 
 ## What is promised
 
-The brief, the design and [the manual](../docs/promises.md) promise the following, while nodes crash, pause, restart with an old, empty or damaged disk, or are cut off.
+The requirements, the design and [the manual](../docs/promises.md) promise the following, while nodes crash, pause, restart with an old, empty or damaged disk, or are cut off.
 
 | promise | result |
 |---|---|
@@ -55,7 +55,7 @@ The checker also met what the manual admits: a directory's later attributes, a s
 1. **A directory that the user may enter but not list is not secured.** With seed 11103, one of mode 0711 changed after the root had logged that the environment was secured. Four lookups there gave `ESTALE`, and a rank was killed.
    The root cannot learn such a directory's names, and the error is the right answer. So the manual was mended, and not the code. The checker now counts such errors apart, and still allows none elsewhere in a secured environment.
 2. **Shards of input that outgrows the caches can slow to about 0.7 MB/s a node,** with no fault. Five nodes with 48 MiB each made two passes over 360 MiB, which were due to take 25 s. They took about two minutes, with one reader or three, and 85 s at d0525c56.
-   The load differed, and all three made about 21,000 operations. That rate is the floor of [the root's pacing](../docs/prefetch.md#input-that-outgrows-the-caches), which is probably the cause. It was not traced further, since no promise is broken. It has the open row `shards-slow-to-pacing-floor`.
+   The load differed, and all three made about 21,000 operations. That rate is the floor of [the root's pacing](../docs/prefetch.md#input-that-outgrows-the-caches), which is probably the cause. It was not traced further, since no promise is broken. [Later runs](bugs/shards-slow-to-pacing-floor.md) point to another cause.
 
 ## Runs with no verdict
 

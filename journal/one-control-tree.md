@@ -51,7 +51,7 @@ So with no route, 257 hosts on which `srun` hangs would take 90 s, where they to
 
 ## What stayed
 
-The review would have deleted the file in which an agent keeps its news. It is now one state, and still there. A stream can fall silent before a rank starts, and the agent can then be killed under that rank.
+The plan was to delete the file in which an agent keeps its news. It is now one state, and still there. A stream can fall silent before a rank starts, and the agent can then be killed under that rank.
 Without the file, that host looks like one whose cache died while idle, which must not fail a job of wrapped ranks.
 
 ## The split
@@ -63,7 +63,7 @@ A site's launch still goes down `launch/fanout`, which only carries lines. The s
 
 ## What I got wrong
 
-- **Size.** The review expected 2,590 lines to become 1,400. The product grew by about 2,400 tokens instead. The verdict is new, and the tree with its wiring is larger than the two protocols that it replaces, since it also asks silent hosts.
+- **Size.** The plan was for 2,590 lines to become 1,400. The product grew by about 2,400 tokens instead. The verdict is new, and the tree with its wiring is larger than the two protocols that it replaces, since it also asks silent hosts.
 - **Long lines.** A host with a hundred runs has a state of over 1 KiB. As far as I know Slurm, `srun` keeps only shorter lines whole. So states travel in pieces. I did not see a line broken.
 - **Leaving.** A host that was between two checks when the word to leave came found all its superiors gone, and called every host itself: 649 calls among 2,000 simulated hosts. It now looks for the word once more first.
 - **Silence** was first counted only while the question was out, so a dead superior was waited for nearly 10 minutes and not 5.

@@ -57,7 +57,7 @@ On a quiet machine, with 10,000 files on 4 nodes of 4 ranks, three runs each in 
 
 At full size, in turn, d0525c56 took 89.1 to 89.7 s and 159,400 to 161,600 operations for a first launch, and 09e7c8d7 89.9 to 92.3 s and 163,600 to 165,300. Second launches took 29.3 to 29.5 s with both.
 
-A shuffled second launch has become a tenth slower. The later commit has other changes too, and which of them costs that was not found.
+A shuffled second launch has become a tenth slower. The cause was [checks that repeated ranks' own stats](fewer-looks.md), which is mended.
 
 ## Why the launches miss their targets
 

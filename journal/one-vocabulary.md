@@ -29,4 +29,4 @@ Older entries also say *centre* for a site installation, *live* for storage as i
 - **Hold** did not become preload. The root has both: it preloads without holding ranks, and a hold is their wait. Nor did **guess** become prefetch, since a guess is the one kind of prefetch that may spend only a first fetch.
 - **Cover** did not become bind. `mountns` has both, and a trial made `isCover` and `isBind` one name.
 - **`supervisor`** did not become `node`. It runs a machine, which may have many nodes.
-- `mount/fuse` is not yet split, and several packages still read `/proc` and wait with a limit. Those change code, and not just names.
+- To [split `mount/fuse`, and read `/proc` in one package](mount-split.md), changed code and not just names, so it came later.

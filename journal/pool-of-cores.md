@@ -90,4 +90,25 @@ Signals were traced in the next run, by the kernel's `signal_generate` event, an
 ## A failure under the race detector
 
 `TestAJobWithNoRootSaysSo` failed once at 09e7c8d7: the read failed in time, but did not say that there was no root. The open bugs' scripts of another run were loading the machine, whose host also took 30% of its time, and the package took 237 s.
-That message needs a notice from the last 5 s, so a starved cache process would explain it. That is inferred. The test then passed 20 times of 20 under the race detector, and was not changed.
+The first guess was that the notice behind that message had grown older than the 5 s for which it holds. But a node gives its first notice only after 80 beats, and a starved one counts beats slowly, so as not to blame its peers.
+
+| under the race detector, on two cores | beats in the read's 25 s | the message |
+|---|---|---|
+| the test alone, beside 40 busy loops | 212 to 246 | right, 6 of 6 |
+| beside 160 | 163 to 172 | right, 6 of 6 |
+| three copies of the whole package, beside 4 | 74, 75, and 86 in 36 s | wrong, 3 of 3 |
+
+So it takes the package's own goroutines, which queue ahead of the node's timer. Such a node has not yet concluded that there is no root, and the product is unchanged.
+`TestRanksAreToldThatThereIsNoRoot` now demands, on a simulated clock and with 2 nodes too, that a notice comes before the deadline and never lapses. It fails if the first takes 26 s, or the others 6 s.
+The test on sockets keeps its demands on the message, and reads again until the node has concluded.
+
+It then passed 20 of 20 on a busy machine, and 5 of 6 under the table's last load. The sixth had an error in its set-up or its status, which was not traced.
+That load fails other tests of the package too, 27 times in one set of three runs, and in the set that was looked at mostly by a read's 25 s.
+On 8 cores of a machine at a load of 100 to 240, the race stage and the light packages each passed whole, in 571 and 549 s.
+
+## Open bugs' scripts with no verdict
+
+Five gave none in one CI, whose output was not kept. [One lost its rank](bugs/brief-outage-becomes-missing.md). The others took 88 to 111 s at a load of 100, and gave up after 170 to 230.
+On four starved cores they took up to 181, 209, 219 and 271 s, so those limits are the likely cause. They only guard against hangs, and are now 420 s.
+
+All the scripts add up to about 2,650 s, and 17 run at a time. By their times, the stage takes 178 s whether or not the slowest start first, so their order stays.

@@ -1,17 +1,17 @@
 # What treecache promised at 4be865c
 Sources are in brackets. "help: X" is the help text in cmd/treecache/X.go. IDs are stable: add new ones, never renumber. Nothing here has been run or judged.
-## B. The brief (B1 to B5 must hold while nodes crash, pause, restart or are cut off)
-- B1. Every byte read matches storage as of the job's snapshot. A read gives an error, never mixed versions or truncated data. [the brief]
-- B2. Each file and each missing path is fetched from storage at most 3 times a job, however many nodes ask. [the brief]
-- B3. Every read gives data or an explicit error within 30 s. Nothing hangs. [the brief]
-- B4. A missing path gives the same not-found answer on every node. [the brief]
-- B5. Writes are refused. [the brief]
-- B6. No fan-in collapse: when 9,600 nodes ask at once, duplicate in-flight requests merge, and neither the root nor interior nodes drown. [the brief]
-- B7. A crashed or paused interior node strands no descendant mid-read, and re-parenting sends no rush to the root or storage. [the brief]
-- B8. Misses are cached: 10 misses for each hit do not swamp storage. [the brief]
-- B9. An application opts in just by adding a path prefix, with no change of code. [the brief]
-- B10. Only the root reads shared storage, and answers flow down the tree to the nodes that asked. [the brief]
-- B11. Huge jobs (40,000 files, 6 GB, then 200 GB of input) start in seconds, without stalling storage that serves 2,000 operations a second. [the brief]
+## B. The requirements (B1 to B5 must hold while nodes crash, pause, restart or are cut off)
+- B1. Every byte read matches storage as of the job's snapshot. A read gives an error, never mixed versions or truncated data. [the requirements]
+- B2. Each file and each missing path is fetched from storage at most 3 times a job, however many nodes ask. [the requirements]
+- B3. Every read gives data or an explicit error within 30 s. Nothing hangs. [the requirements]
+- B4. A missing path gives the same not-found answer on every node. [the requirements]
+- B5. Writes are refused. [the requirements]
+- B6. No fan-in collapse: when 9,600 nodes ask at once, duplicate in-flight requests merge, and neither the root nor interior nodes drown. [the requirements]
+- B7. A crashed or paused interior node strands no descendant mid-read, and re-parenting sends no rush to the root or storage. [the requirements]
+- B8. Misses are cached: 10 misses for each hit do not swamp storage. [the requirements]
+- B9. An application opts in just by adding a path prefix, with no change of code. [the requirements]
+- B10. Only the root reads shared storage, and answers flow down the tree to the nodes that asked. [the requirements]
+- B11. Huge jobs (40,000 files, 6 GB, then 200 GB of input) start in seconds, without stalling storage that serves 2,000 operations a second. [the requirements]
 ## C. Core
 - C1. A file changed after the start gives its old bytes or `ESTALE`, never a mixture, whether written, renamed, removed, chmodded, chowned or linked; changes between `plan` and `node` stay out too. [docs/promises.md, docs/snapshot-rule.md, CHANGELOG.md]
 - C2. A read that fails part-way returns a short count, and the next read gives the error. Checksums catch damage in caches and transit. [docs/promises.md, docs/architecture.md]
@@ -90,7 +90,7 @@ Sources are in brackets. "help: X" is the help text in cmd/treecache/X.go. IDs a
 - S4. What the user, or a snapshot's saver, may not read gives "Permission denied". The proc, sys and dev trees give `EACCES` through the prefix. [docs/errors.md, docs/snapshot-rule.md]
 - S5. Memories are private, and so is a snapshot unless saved with `--group` or `--public`. Such a save fails if that audience cannot read every file in it. [docs/user-guide.md, docs/saved-snapshots.md, help: snapshot_save]
 - S6. A snapshot reader checks sums before decoding, and refuses a whole manifest with bad names, cycles or orphans, bad extents or link targets, unknown types, or over 1 GiB decoded. [docs/snapshot-format.md]
-## Where the documents promise less than the brief ("Silent" marks an admitted wrong result with no error)
+## Where the documents promise less than the requirements ("Silent" marks an admitted wrong result with no error)
 - X1. Silent: a store to an already dirty mapped page gives new bytes; on Lustre even a flush does not show it. Another client's buffered data counts as written only when it arrives. Weakens B1. [docs/snapshot-rule.md]
 - X2. Silent: the proof needs clocks within `--clock-skew`, stamped renames and the same inode numbers everywhere. Before Linux 5.11, FUSE storage can give a name's earlier file. Mounts made during the job are not covered. Weakens B1. [docs/snapshot-rule.md]
 - X3. Silent: a saved snapshot is as saved, not as at the job's start. A centre's snapshot applies with no flag, and changes outside install directories are not noticed. Weakens B1. [docs/saved-snapshots.md]

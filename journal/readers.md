@@ -57,7 +57,7 @@ A read that was given up on no longer counts towards `--storage-calls`.
 The readers are the root and the nodes after it on the ring, at most 128, so the root's connections stay few: 201 in a simulated job of 1,000 nodes.
 
 The plan was that a chunk's first replica reads it. But every reader must look each file up, so 128 readers of files of 100 MB would cost two operations a chunk or more.
-A file is therefore shared by one reader for each 16 chunks. Only where that comes to all nodes does the replica read, which spares a trip: during a hold on 8 machines the network carried the input 1.00 times with 8 readers, and 1.83 times with 4.
+A file is therefore shared by one reader for each 16 chunks, [later in runs](after-the-hold.md#three-mends). Only where that comes to all nodes does the replica read, which spares a trip: during a hold on 8 machines the network carried the input 1.00 times with 8 readers, and 1.83 times with 4.
 
 ## Figures
 

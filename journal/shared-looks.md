@@ -12,7 +12,7 @@ Only those that ended together shared them. A first launch of `stack` took twice
 - A round begins at once if storage has no other entry or listing that is as urgent. Otherwise an answer waits at most **10 ms if a rank wants it, 50 ms if it is fetched ahead, and 500 ms if it is a guess**. A check of the launch memory waits one class longer, since it is of no use before the rest of its run.
 - The prover's workers go on to the next check as soon as storage has answered.
 - A save takes its answers at once, makes a round every second, and uses nothing before a last round has passed. So does `snapshot diff`.
-- Chunks and pieces join no round, and are checked inside their group's stat as before. An earlier try, which is reported and was not repeated, had them wait: scattered readers then got 351 errors, and a lost root cost many more chunks.
+- Chunks and pieces join no round ([a file's only chunk did for a while](fewer-looks.md)), and are checked inside their group's stat as before. An earlier try, which is reported and was not repeated, had them wait: scattered readers then got 351 errors, and a lost root cost many more chunks.
 
 | what could go wrong | what bounds it |
 |---|---|

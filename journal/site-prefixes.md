@@ -38,7 +38,7 @@ The first version unmounted other users' in the prolog, and so left the job's ow
 Jobs on shared nodes had a new prefix each time, so caches that go by a path, such as `torch.compile`'s, always missed. They could not have the lasting name: it was a secret from the home, which also guards `/tmp` on machines with no site, and a shared node shows its mounts to all.
 A third secret would have served. But no other user can make a name here, so the name is now `same/site` for everybody, and the home is not read. The first launch on a node takes it, and one beside it gets a temporary prefix.
 
-That second launch can follow a stored path into the first one's view, which may be older than its own. Two launches in one job, or on a login node, always could. The mount cannot turn it away, since the kernel answers from its own cache. The manual states it as a limit.
+That second launch can follow a stored path into the first one's view, which may be older than its own. Two launches in one job, or on a login node, always could. The mount cannot turn it away, since the kernel answers from its own cache. The manual states it as [a limit](bugs/stored-path-leads-to-siblings-view.md).
 `torch.compile` itself was not run: the test checks that the path is the same, and that a stored path works.
 
 ## Costs

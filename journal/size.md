@@ -207,3 +207,29 @@ None of these was cut. Tokens are those of the files named, at 058bdfb8, and hoo
 
 The ten with a star come to 17,564, which is under half of the gap. With memories they would just close it. The site installation alone would too.
 Either way takes away something that the README offers, so this is a choice of what the product is, and no tidying can make it.
+
+## A search after a7cbcbe9
+
+The product had 509,253 tokens at a7cbcbe9, and has 512,733 at b12f33cd, with the fixes since. **So the goal of 471,858 is missed by 40,875.** This search found almost nothing to delete, and with its tidying it *added* 1,137.
+
+| change | commit | tokens |
+|---|---|---|
+| [the deadline and the guard leave the FUSE server](mount-split.md) | feef135a | +741 |
+| one package reads other processes' files in `/proc` | 85994e5a | -17 |
+| seven files with more than one job are split, so imports stand twice | 725764de | +113 |
+| `srun` and `flux` share the reading of a long option, and a plan's wait uses `timed` | 1f987933 | -9 |
+| steps are lifted out of the four longest functions | 2b25a618 | +334 |
+| the lock on a kept pack loses a range that nobody gave | d67d5dda | -25 |
+
+| also tried | result |
+|---|---|
+| `deadcode`; a search by `go/types` for fields that are never read or never set | That range, and what the last search found. The rest are keys that are compared whole, are encoded or decoded, or are set by tests. |
+| the same for constants that are tested and never made, or made and never tested, and for interfaces' methods that nobody calls | No message, state or method has outlived the root's queue or the control tree. |
+| comments that speak of earlier builds | That code opens stored snapshots and memories, or serves a job under which the installation was upgraded. Both must go on working. |
+| `root/turn.go` and `storage/group.go`, read beside the queue | The first is now only the queue's driver. The second shares a file's own stat, where the queue's rounds share those of its ancestors. |
+| runs of four like lines in the product, without imports | 217 pairs, of which 203 are alike only in shape. I read nine, and joined two. The others are such as opening a file and deferring its close. |
+| runs of six in tests and `testbed` | 44 pairs. Three tests now start an idle shell through `testbed/shelltest`. The others that I read set up two different cases alike, and are clearer apart. |
+| known listings, the roster and edges of shards | Kept, for the gains that their entries give. They were not measured again. |
+
+The longest files are now `storage/entry.go`, with 474 lines, `root/fetch.go` and `storage/planner.go`. Eleven functions pass 60 lines.
+The longest is `mount.Run`, with 125. It wires a mount process together in an order that matters, and each further piece would take six arguments or more.

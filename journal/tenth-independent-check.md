@@ -7,7 +7,7 @@ No call gave a false `ENOENT`, wrote, or took over 26.2 s. Nothing was fetched m
 
 ## What is promised
 
-The brief, the design and [the manual](../docs/promises.md) promise the following, while nodes crash, pause, restart with an old, empty or damaged disk, or are cut off.
+The requirements, the design and [the manual](../docs/promises.md) promise the following, while nodes crash, pause, restart with an old, empty or damaged disk, or are cut off.
 
 | promise | result |
 |---|---|

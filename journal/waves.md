@@ -16,7 +16,7 @@ Calls that have begun must end within 30 s. The only thing left to choose is whe
 | **ranks wait in `exec`, and each wave is sized by the one before** | Built (`root/waves.go`). |
 
 The first wave has as many readers as storage could give files in half the deadline, by the same wary guess as the hold's. The root then counts the items of software that ranks wait for at once.
-Up to four is a job in step, and the rest start. Otherwise the next wave is scaled to want that many files.
+Up to four is a job in step, and the rest start. Otherwise the next wave is scaled to want that many files. [A wave whose nodes are silent](bugs/frozen-first-wave-starts-all.md) is repeated on others.
 
 ## Results
 

@@ -127,3 +127,12 @@ With fewer readers than nodes, each chunk also makes a trip from its reader to i
 
 **The larger loss is the tail:** several machines took 165 to 193 s over software that took the middle one 54. They were 15% idle and 13% waiting for their disks, and their hosts took little. Their ranks needed 42 to 54 CPU seconds, against 35.
 Neither that nor the second fetch was traced. One reader was not run on these machines, so **these runs do not show how much `--readers` gains for the whole job.** They show only a hold that is shorter than one link would allow.
+
+## The software's phase, profiled
+
+**The question for the same cluster:** what do a node's processes do while its ranks load software that it already has, and why do some machines take three times as long?
+It depends on a machine's own RAM, disk and cores being as full as 200 GB makes them, so it takes the 40 machines that can keep that much.
+
+[After the hold](after-the-hold.md) has the answer, and three mends. The job then took 288 s.
+
+**One more question for those machines:** does the same job from a snapshot, whose software costs storage next to nothing, come near the input's 97 s?

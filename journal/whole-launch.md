@@ -66,7 +66,7 @@ given back, about 40 s before ranks would have started. The smaller case from th
 
 Storage's operations were level: 1,354 for 114 nodes and for 9,728, and those of other machines were the planner's 34. With a snapshot, each machine costs one more, for its bind.
 
-The slowest rank took 2.5 times as long on 9,728 nodes as on 114, and the median 2.3. The last round had 1.5 and 1.2. The median node's CPU went from 0.6 to 1.0 s, and 38 nodes share
+The slowest rank took 2.5 times as long on 9,728 nodes as on 114, and the median 2.3. The run before had 1.5 and 1.2. The median node's CPU went from 0.6 to 1.0 s, and 38 nodes share
 four cores, so CPU sets the time. I did not find what takes it. Every node now handles every grant, which is the first suspect.
 
 In the launch from a snapshot on 9,728 nodes, one node that was not the root had 1,172 connections and 1.9 GB of memory, where the 99th percentile had 73 connections. The job gave no error. The snapshot is a few chunks that all

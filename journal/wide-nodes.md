@@ -5,7 +5,7 @@ It now takes 0.9 of staging's time. **The targets are missed:** 0.65 of staging 
 
     tcbench local --workload stack --size full --compute --ranks 32 --method stage,snapshot,snapshot-remembered
 
-Runs are on virtual machines with 32 cores, a fresh one for each of four sittings. [The figures](../docs/figures.md#a-node-with-32-cores) are the last sitting's.
+Runs are on virtual machines with 32 cores, a fresh one for each of four sittings. [The figures at the end](#the-last-sittings-figures) are the last sitting's.
 
 ## The rule
 
@@ -103,3 +103,32 @@ If the kernel kills a process at the job's limit, the report now says what the c
 ## Not timed
 
 `--shuffle`, `--late`, 100 ranks, 400,000 files, small machines, and a real import beside the last version that had an overlay.
+
+## The last sitting's figures
+
+    tcbench local --workload stack --size full --compute --ranks 32 --method stage,snapshot-remembered
+
+Versions 6f023450 and d0525c56 took turns on one virtual machine with 32 cores, with the default seed. Except in first launches, the former lacked its last change, which affects only those.
+
+| 32 ranks | times | against staging | the node's CPU seconds |
+|---|---|---|---|
+| staging | 8.4, 8.4, 9.2 | | 17 to 18 |
+| later launch from a snapshot | 7.8, 7.3, 7.8 | 0.9 | 33 to 35 |
+| the same at d0525c56 | 10.0, 9.6, 9.3 | 1.1 | 27 to 29 |
+| first launch from a snapshot, with `--bind` | 17.4, 17.9 | 2.1 | 28 |
+| the same with unbound ranks | 20.8 | 2.5 | 416, mostly to [keep cores awake](../docs/prefetch.md#searches) |
+
+| `--files 8000 --bytes 800MB` | times | at d0525c56 |
+|---|---|---|
+| later launch from a snapshot, with `--cores 2 --ranks 2` | 3.8, 3.6, 3.6 | 3.7, 3.7, 3.7 |
+| second launch from live storage, with 32 ranks and 10,700 operations | 5.8 | 5.9 |
+
+With `--workload import`, a later launch from a snapshot took 4.3, 4.1 and 4.1 s with 4 ranks, where local files took 3.2, 3.2 and 4.1. With 32 ranks it took 5.6 and 6.2 s, against 4.5 and 4.7.
+
+The same import was faster than from a squashfs image at every size. Each node mounts the image by FUSE and reads it from storage, so its cost grows with the job. Nodes here have 2 ranks each, and share the machine.
+
+| nodes | squashfs | operations | later launch from a snapshot | operations |
+|---|---|---|---|---|
+| 1 | 6.4 | 1,818 | 4.1 | 430 |
+| 4 | 7.9 | 7,302 | 5.1 | 430 |
+| 16 | 17.1 | 29,246 | 8.8 | 440 |

@@ -112,7 +112,7 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// links took 8.6 s in place of 17.5). Off because storage then has several clients in the job, and
 	// gets smaller requests. Turn it on when ranks read different parts of large files, and storage
 	// is faster than one node's link. See journal/readers.md.
-	flags.IntVar(&f.Readers, "readers", 1, "how many nodes read large files from storage; the root node still grants and validates each read")
+	flags.IntVar(&f.Readers, "readers", 1, "how many nodes read large files from storage; raise it if storage is faster than the network link of one node")
 
 	// Gain: input that outgrows the caches can be read more than 3 times, where it would give EIO.
 	// Off because the bound on storage's load is promise 2. Raise it to the number of epochs when
@@ -130,7 +130,7 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// Gain: what stays in memory is never written to the node's disk. With no disk tier, one node
 	// streamed 24 GB in 14.0 s in place of 15.4. The default is small because the cache counts against
 	// the job's memory. Raise it where disks are slow and memory is spare. See journal/input-rate.md.
-	flags.Var(&f.cacheMemory, "cache-memory", "how much of each node's cache is kept in RAM (default 1/32 of RAM, from 64MiB to 1GiB)")
+	flags.Var(&f.cacheMemory, "cache-memory", "how much of each node's cache is kept in RAM (default 1/32 of RAM: at least 64MiB, or 32MiB in a job with under 2GiB; at most 1GiB, or 1/2048 of a larger cache)")
 
 	// Gain: 16 array tasks on 8 nodes cost storage a third fewer operations, and a later job on those nodes reads no content.
 	// Off because it leaves files on nodes after the job, which is for the centre to allow. Turn it on for job arrays, where

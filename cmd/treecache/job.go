@@ -53,12 +53,8 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	planner := storage.NewPlanner(storage.Config{Skew: f.Skew, MaxFetches: f.MaxFetches, OpsPerSecond: f.StorageOps, ManyMachines: f.ManyMachines()})
 	defer planner.Close()
 	f.renewNames(command)
-	for _, dir := range filepath.SplitList(os.Getenv(softwareVariable)) {
-		if _, err := os.Stat(dir); err == nil {
-			f.Software = append(f.Software, dir)
-		} else if dir != "" {
-			return nil, fmt.Errorf("%s: %w", softwareVariable, err)
-		}
+	if err := f.addSoftwareVariable(); err != nil {
+		return nil, err
 	}
 	plain := job.Fill(command, "") // with storage's own paths
 	var saved []image.Info
@@ -117,22 +113,42 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 			return nil, err
 		}
 	}
+	if err := f.takeInstant(spec, command, planner); err != nil {
+		return nil, err
+	}
+	if !spec.Lasting { // which relocates nothing
+		f.announce(spec, command, mounts, notify)
+	}
+	return spec, nil
+}
+
+// addSoftwareVariable counts each directory in softwareVariable as given by --software.
+func (f *jobFlags) addSoftwareVariable() error {
+	for _, dir := range filepath.SplitList(os.Getenv(softwareVariable)) {
+		if _, err := os.Stat(dir); err == nil {
+			f.Software = append(f.Software, dir)
+		} else if dir != "" {
+			return fmt.Errorf("%s: %w", softwareVariable, err)
+		}
+	}
+	return nil
+}
+
+// takeInstant fixes the moment of the view, and checks the job against what that has shown of storage's mounts.
+func (f *jobFlags) takeInstant(spec *job.Spec, command []string, planner *storage.Planner) error {
 	planner.Exist(slices.Concat(spec.Paths, spec.Preloads, spec.Software, spec.InPlace, spec.Snapshots)...)
 	planner.PinForRenewal(spec.InPlace)
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	spec.RoundTrip, spec.ChecksWays = planner.RoundTrip(), planner.ChecksWays()
 	if flawed, ok := planner.FlawedMounts(); ok {
 		if err := cmp.Or(checkServed(spec, flawed, spec.ManyMachines()), f.checkProvable(spec, command, flawed)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, point := range planner.UnreadClocks() {
 		notify("the storage at %q is too slow to show its clock, so whatever has changed there in the last day will give ESTALE", point)
 	}
-	if !spec.Lasting { // which relocates nothing
-		f.announce(spec, command, mounts, notify)
-	}
-	return spec, nil
+	return nil
 }
 
 // isInput reports whether a snapshot is of a data set: it has no software, and the user has named it as input, or it has many files.

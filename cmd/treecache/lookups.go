@@ -17,9 +17,8 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/launch/wrap"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/storage"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -100,19 +99,19 @@ const workDirCaveat = "so give output a full path"
 // adviseStep is for a launcher's line that uses a running cache.
 func adviseStep(cache wrap.Cache, command []string) {
 	here, _ := syscall.Getwd() // with none, the launcher says so
-	if line, cost := costOfWorkDir(fuse.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
+	if line, cost := costOfWorkDir(procfs.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
 		adviseWorkDir(cost, startInCache(line))
 	}
 }
 
 // adviseBareSrun is for an srun that names a site installation's prefix, in a job with no treecache command.
 func adviseBareSrun(pid int) {
-	srun := fuse.StartOf(pid)
+	srun := procfs.StartOf(pid)
 	words := slices.Concat(srun.Command, srun.Environ)
 	if job.Getenv(srun.Environ, job.DirVariable) != "" || slices.Equal(words, job.Marked(words)) {
 		return
 	}
-	if caller, err := cmdline.Parse(fuse.StartOf(proc.ID(pid).Parent()).Command); err == nil && !caller.Srun {
+	if caller, err := cmdline.Parse(procfs.StartOf(procfs.ID(pid).Parent()).Command); err == nil && !caller.Srun {
 		return // mpirun has written this line, so the user cannot change it
 	}
 	if line, cost := costOfWorkDir(srun, nil); cost != "" {
@@ -131,7 +130,7 @@ func adviseWorkDir(cost, changes string) {
 }
 
 // costOfWorkDir is costOfLookups for the directory in which a launcher in a Slurm job starts its ranks, unless that is in one of cached.
-func costOfWorkDir(launcher fuse.Start, cached []string) (line cmdline.Line, cost string) {
+func costOfWorkDir(launcher procfs.Start, cached []string) (line cmdline.Line, cost string) {
 	line, _ = cmdline.Parse(launcher.Command) // or else it has no programs
 	all, _ := strconv.Atoi(job.Getenv(launcher.Environ, "SLURM_JOB_NUM_NODES"))
 	dir := cmp.Or(line.WorkDir, wrap.SrunsDir(launcher.Environ))

@@ -35,7 +35,7 @@ If the cache gave any process an error, the exit status is not 0.
 
 With no flag, the conda environment or venv that holds the ranks' program is cached.
 All else is uncached: modules, your own code, and an environment behind a
-wrapper script. Name those with --software; the launch prints the flags to add.
+wrapper script. The launch prints the --software or --in-place flags that cache those.
 
 With --in-place DIR, ranks read DIR through the cache under its own name. Any
 other path /a/b is cached as {treecache}/a/b in COMMAND and in variables, and as

@@ -30,16 +30,10 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 	if at := slices.Index(command, wrap.ExecMark); at >= 0 {
 		launcher, ranks = command[:at], command[at+1:]
 	}
-	var others [][]string
-	for at := len(command) - len(ranks) + 1; at < len(command); at++ {
-		if slices.Contains(line.Programs, at) || command[at-1] == wrap.ExecMark {
-			others = append(others, command[at:])
-		}
-	}
 	workDir, cached := strings.CutPrefix(line.WorkDir, job.PrefixMark)
 	self, _ := os.Executable() // the launch says if there is none
 	return software.Search{
-		Command: ranks, Others: others, Self: self, WorkDir: workDir, WorkDirCached: cached,
+		Command: ranks, Others: otherStarts(line, len(launcher)), Self: self, WorkDir: workDir, WorkDirCached: cached,
 		Environ: slices.Concat(os.Environ(), launcher), // which may begin with `env NAME=value`
 		Steps:   len(launcher) == 0,
 		IsMountPoint: func(dir string) bool {
@@ -48,6 +42,48 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 		},
 		Shared: software.Servable(mounts),
 	}
+}
+
+// otherStarts returns a Search's Others, for a line whose ranks' command begins at the index first.
+func otherStarts(line cmdline.Line, first int) (others []software.Start) {
+	command, previous := line.Words(), first
+	for at := first; at < len(command); at++ {
+		if at > first && !slices.Contains(line.Programs, at) && command[at-1] != wrap.ExecMark {
+			continue
+		}
+		var options []string
+		if colon := slices.Index(command[previous:at], ":"); colon >= 0 {
+			options = command[previous+colon+1 : at]
+		}
+		if command[at] != wrap.ExecMark { // or else the program that follows has the same options
+			previous = at
+		}
+		for _, dir := range startDirs(line, at) {
+			if at > first || dir != line.WorkDir {
+				others = append(others, software.Start{Command: command[at:], Options: options, WorkDir: dir})
+			}
+		}
+	}
+	return others
+}
+
+// startDirs is line.WorkDirs, and also where those lead after `env -C`, or by srun's variables, unless that is into a cache.
+func startDirs(line cmdline.Line, at int) []string {
+	dirs := line.WorkDirs(at)
+	if at == 0 { // there is no launcher
+		return dirs
+	}
+	environ, moved := cmdline.Surroundings(line.Words(), os.Environ())
+	for _, dir := range dirs {
+		if line.Srun && dir == "" {
+			dir = wrap.SrunsDir(environ)
+		}
+		dir = cmdline.From(moved, dir)
+		if !strings.Contains(dir, job.PrefixMark) && !job.Within(dir, job.SitePrefix) && !slices.Contains(dirs, dir) {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
 }
 
 // dryRunFlag is for the commands that plan a job in the foreground.
@@ -64,7 +100,7 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 		say("cached in place, at its own path: %s (%s)", firstFew(r.dirs), r.why)
 	}
 	for _, dir := range spec.SavedWhole() {
-		if f.found.PrefixOnly {
+		if f.found.PrefixOnly && !slices.Contains(spec.FrozenEnvironment, dir) { // checkFrozen has told of that one
 			say("only the prefix serves the snapshot of %q: its ordinary path stays live storage, for any program that spells it out", dir)
 		}
 	}
@@ -92,7 +128,8 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	} else if len(f.found.Cover) > 0 {
 		say("each node reads that for itself. To cache it too, read-only:%s", change("add the flags", f.coveringFlags()...))
 	}
-	if job.WithinAny(f.found.WorkDir, slices.Concat(f.found.Named, f.found.Cover)) {
+	// A launch that has the flag already leaves this to its report, which says so if a write is refused.
+	if job.WithinAny(f.found.WorkDir, f.found.Cover) || f.dryRun && job.WithinAny(f.found.WorkDir, f.found.Named) {
 		say("files that your code finds through __file__ are read-only with --software; write output by a relative or ordinary path")
 	}
 }

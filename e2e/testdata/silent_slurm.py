@@ -12,13 +12,17 @@ command, arguments = os.path.basename(sys.argv[0]), sys.argv[1:]
 home = os.path.dirname(sys.argv[0])
 
 
+def silent_hosts():
+    with open(home + "/silent") as count:
+        return {f"n{11 + i}" for i in range(int(count.read()))}
+
+
 def play_agents(hosts, directory, program_size, is_seed):
     def say(stage, speakers, detail=lambda host: ""):
         tag = os.path.basename(directory)
         print("".join(f"@{tag} {stage} {host} {detail(host)}\n" for host in speakers), end="", flush=True)
 
-    with open(home + "/silent") as count:
-        silent = {f"n{11 + i}" for i in range(int(count.read()))}
+    silent = silent_hosts()
     lines = sys.stdin.buffer
     say("reachable", hosts)
     if not lines.readline():
@@ -50,4 +54,4 @@ elif nodes and "treecache" in arguments:
 elif nodes:
     with open(home + "/asked", "a") as asked:
         print(nodes, file=asked)
-    sys.exit(1)
+    sys.exit(1 if nodes in silent_hosts() else 0)

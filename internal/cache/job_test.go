@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -45,6 +46,8 @@ type testNode struct {
 	port, cache  *os.File
 	mountProcess *client.Client
 	kill         func()
+	// memory is as much of its cache as is not on a disk, if it has one.
+	memory int64
 }
 
 const testCacheSize = 2 * store.MinSize
@@ -121,7 +124,7 @@ func (j *testJob) boot(n *testNode) {
 	}
 	require.NoError(j, ledger.Prepare(memory, standing))
 	n.local.Ledger = memory
-	cache, err := store.NewArena(n.local.CacheSize, n.local.CacheSize)
+	cache, err := store.NewArena(n.local.CacheSize, cmp.Or(n.memory, n.local.CacheSize))
 	require.NoError(j, err)
 	j.Cleanup(func() { _ = cache.Close() })
 	n.cache = cache

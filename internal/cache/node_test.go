@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -257,10 +258,17 @@ func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
 	require.ErrorContains(t, err, "--preload")
 }
 
+// A starved node counts its beats slowly, and so may say it only after a read's deadline.
+// That it is otherwise in time is for TestRanksAreToldThatThereIsNoRoot, on a simulated clock.
 func TestAJobWithNoRootSaysSo(t *testing.T) {
 	j := startJob(t, 2, 2)
 	j.lose(0) // which leaves no majority
 	err := j.read(j.nodes[1], 0)
+	require.ErrorContains(t, err, "did not arrive in time")
+	j.eventually("word that there is no root", func() bool {
+		err = j.read(j.nodes[1], 0)
+		return err == nil || strings.Contains(err.Error(), "can find no root")
+	})
 	require.ErrorContains(t, err, "can find no root")
 	require.NotContains(t, err.Error(), "storage")
 

@@ -34,8 +34,9 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 	ctx, interrupt := context.WithCancel(h.ctx)
 	id := h.salt.ID(key)
 	h.interrupts[id] = interrupt
-	wake(h.fetchBegan)
+	wake(h.fetchBegan, h.load.working)
 	go func() {
+		defer wake(h.load.working)
 		defer interrupt()
 		var fail *protocol.Fail
 		err := h.root().Fetch(ctx, key, urgency)
@@ -69,6 +70,7 @@ func (h host) Interrupt(id item.ID) {
 
 func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 	go func() {
+		defer wake(h.load.working)
 		outcome, body := call.Done, []byte(nil)
 		switch op {
 		case protocol.OpSurvey:
@@ -250,6 +252,9 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept fun
 	release, err := c.hold(id, header, answer.Body)
 	if err != nil {
 		return err
+	}
+	if b.Delegated { // on a reader's disk, its share of the input would push out the software
+		c.store.Pass(id)
 	}
 	c.soon(func() {
 		if answer.Last {

@@ -97,4 +97,6 @@ const (
 	Stalled
 	// Gone hosts are up, and have no agent.
 	Gone
+	// Untried hosts may be up with no agent. The launcher could not start the shell that would have told.
+	Untried
 )

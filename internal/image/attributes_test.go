@@ -10,7 +10,7 @@ import (
 )
 
 func TestRanksSeeTheAttributesThatWereSaved(t *testing.T) {
-	s, _, err := openBytes(t.Context(), sample(t))
+	s, _, err := openBytes(t.Context(), sample(t, "v1"))
 	require.NoError(t, err)
 	listing, err := s.Root().List(t.Context())
 	require.NoError(t, err)

@@ -19,10 +19,10 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// sample returns a snapshot that the first release saved. It must never be
-// saved again. It is kept gzipped for the sake of its padding.
-func sample(t testing.TB) []byte {
-	f, err := os.Open("testdata/v1.snap.gz")
+// sample returns a snapshot that an earlier release saved: v1 is the first, and the others have the name of their commit.
+// None may ever be saved again. They are kept gzipped for the sake of their padding.
+func sample(t testing.TB, name string) []byte {
+	f, err := os.Open("testdata/" + name + ".snap.gz")
 	require.NoError(t, err)
 	defer f.Close()
 	r, err := gzip.NewReader(f)
@@ -32,14 +32,47 @@ func sample(t testing.TB) []byte {
 	return data
 }
 
-func TestVersionOneSampleStillOpens(t *testing.T) {
-	file := t.TempDir() + "/v1.snap"
-	require.NoError(t, os.WriteFile(file, sample(t), 0o600))
+func openSample(t *testing.T, name string) *File {
+	file := t.TempDir() + "/sample.snap"
+	require.NoError(t, os.WriteFile(file, sample(t, name), 0o600))
 	f, err := OpenFile(file)
 	require.NoError(t, err)
-	defer f.Close()
+	t.Cleanup(func() { f.Close() })
 	require.NoError(t, f.Verify(t.Context()))
 	assert.Equal(t, "/tmp/sample", f.Dir())
+	return f
+}
+
+func assertSampleHolds(t *testing.T, f *File, files map[string]string) {
+	for name, want := range files {
+		n, err := view.Resolve(t.Context(), f.Root(), name)
+		require.NoError(t, err)
+		got := make([]byte, n.Entry().Size)
+		require.NoError(t, n.ReadAt(t.Context(), got, 0))
+		assert.True(t, want == string(got), name)
+	}
+}
+
+func TestSamplesWithMarksStillOpen(t *testing.T) {
+	for _, commit := range []string{"3cbe8d6", "57faf446"} {
+		t.Run(commit, func(t *testing.T) {
+			f := openSample(t, commit)
+			assertSampleHolds(t, f, map[string]string{
+				"lib64/python3.11/site-packages/pkg/__init__.py": "version = 1\n", "hard": "version = 1\n",
+				"a b\n\xff": "odd", "sparse": string(make([]byte, 16<<20)) + "end",
+			})
+			assert.Contains(t, f.Order(), item.ChunkOf("/tmp/sample/sparse", 16))
+			marks := f.Marks()
+			assert.Positive(t, marks.Newest.Sec)
+			assert.Greater(t, marks.Clock.Sec, marks.Newest.Sec)
+			assert.NotEmpty(t, marks.Packages)
+			assert.Zero(t, marks.DataFiles)
+		})
+	}
+}
+
+func TestVersionOneSampleStillOpens(t *testing.T) {
+	f := openSample(t, "v1")
 	find := func(name string) view.Node {
 		n, err := view.Resolve(t.Context(), f.Root(), name)
 		require.NoError(t, err)
@@ -50,15 +83,10 @@ func TestVersionOneSampleStillOpens(t *testing.T) {
 	for i := range 100 {
 		fmt.Fprintf(&lines, "line %d\n", i)
 	}
-	for name, want := range map[string]string{
+	assertSampleHolds(t, f, map[string]string{
 		"hello.txt": "hello\n", "hard": "hello\n", "link": "hello\n", "empty": "", "pkg/\xff.pyc": "bytecode",
 		"pkg/big.so": strings.Repeat(lines.String(), 2000), "sparse": string(make([]byte, 16<<20)) + "end",
-	} {
-		n := find(name)
-		got := make([]byte, n.Entry().Size)
-		require.NoError(t, n.ReadAt(t.Context(), got, 0))
-		assert.True(t, want == string(got), name)
-	}
+	})
 	hello := find("hello.txt").Entry()
 	assert.Equal(t, hello, find("hard").Entry())
 	assert.EqualValues(t, syscall.S_IFREG|0o640, hello.Mode)
@@ -78,7 +106,7 @@ func TestVersionOneSampleStillOpens(t *testing.T) {
 
 // FuzzReader reads snapshots whose checksums are right and whose tables are not.
 func FuzzReader(f *testing.F) {
-	data := sample(f)
+	data := sample(f, "v1")
 	s, _, err := openBytes(f.Context(), data)
 	require.NoError(f, err)
 	h := s.header

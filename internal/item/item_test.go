@@ -3,6 +3,7 @@ package item
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -71,6 +72,18 @@ func TestLongListingSpansPages(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, want, got)
+}
+
+// Each sample is the lines about one tree from a file that the commit in its name recorded.
+func TestOrderFilesOfEarlierReleasesAreReadWhole(t *testing.T) {
+	for _, commit := range []string{"edae2e4", "57faf446"} {
+		text, err := os.ReadFile("testdata/" + commit + ".order")
+		require.NoError(t, err)
+		keys, err := ParseOrder(text)
+		require.NoError(t, err)
+		require.Len(t, keys, strings.Count(string(text), "\n"))
+		require.Subset(t, keys, []Key{EntryOf("/tmp/sample/a b\n\xff"), ListingOf("/tmp/sample/lib", 0), ChunkOf("/tmp/sample/sparse", 16)})
+	}
 }
 
 func TestOrderFileKeepsOddNamesAndForgivesEditors(t *testing.T) {

@@ -2,32 +2,13 @@ package job
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/sys/procfs"
 )
-
-// OtherProcesses returns the IDs of the machine's processes but this one, in rising order.
-func OtherProcesses() (pids []int) {
-	entries, _ := os.ReadDir("/proc") // without it nothing runs
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid != os.Getpid() {
-			pids = append(pids, pid)
-		}
-	}
-	slices.Sort(pids)
-	return pids
-}
-
-// EnvironOf returns the environment that a process began with. It is empty if the
-// process has ended, or is another user's.
-func EnvironOf(pid int) []string { return strings.Split(procfs.Read(pid, "environ"), "\x00") }
 
 // InUse reports whether another of the user's processes began with its prefix at or
 // below dir. The mount must then stay: if it vanished, that process would take its files for missing.
@@ -35,12 +16,12 @@ func InUse(dir string) bool { return len(Users(dir)) > 0 }
 
 // UsedByRanks is InUse for ranks and their descendants, and not for a shell that has merely kept the variables of `treecache start`.
 func UsedByRanks(dir string) bool {
-	return slices.ContainsFunc(Users(dir), func(pid int) bool { return Getenv(EnvironOf(pid), NodeVariable) != "" })
+	return slices.ContainsFunc(Users(dir), func(pid int) bool { return Getenv(procfs.EnvironOf(pid), NodeVariable) != "" })
 }
 
 // Users returns those processes, in rising order of ID.
 func Users(dir string) []int {
-	return slices.DeleteFunc(OtherProcesses(), func(pid int) bool { return !Uses(pid, dir) })
+	return slices.DeleteFunc(procfs.Others(), func(pid int) bool { return !Uses(pid, dir) })
 }
 
 // Uses reports whether a process began with its prefix at or below dir.
@@ -48,7 +29,7 @@ func Uses(pid int, dir string) bool { return FirstUsed(pid, dir) == 0 }
 
 // FirstUsed returns the index of the first of dirs that a process Uses, or -1.
 func FirstUsed(pid int, dirs ...string) int {
-	environ := EnvironOf(pid)
+	environ := procfs.EnvironOf(pid)
 	prefix := Getenv(environ, PrefixVariable)
 	if prefix == "" || Inherited(environ) {
 		return -1

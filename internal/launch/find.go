@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hosts"
 	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/sys/owned"
@@ -30,7 +29,7 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (Allocati
 // checkNotInScript refuses a new cache to a command that has come by ssh to a host of a running script's. It may be
 // a step of that script, for which a second cache would show another view. Nothing proves that, so it cannot join either.
 func checkNotInScript() error {
-	if os.Getenv("SSH_CONNECTION") == "" || !slices.ContainsFunc(job.OtherProcesses(), servesScript) {
+	if os.Getenv("SSH_CONNECTION") == "" || !slices.ContainsFunc(procfs.Others(), servesScript) {
 		return nil
 	}
 	return errors.New("a script's cache is running on this machine, and ssh has not passed on the variables that lead to it; " +

@@ -10,21 +10,21 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A FirstUse is what the job's own cache is planned from, as other caches are from the command of `treecache run`.
 type FirstUse struct {
 	// Start is that of the process whose call waits, and Path is what the call names. Either may be hidden.
-	fuse.Start
+	procfs.Start
 	Path string
 	// Groups are that process's, and the job's.
 	Groups []int
 }
 
 func firstUseBy(thread int) FirstUse {
-	return FirstUse{fuse.StartOf(thread), fuse.PathAskedBy(thread), fuse.GroupsOf(thread)}
+	return FirstUse{procfs.StartOf(thread), procfs.Thread(thread).AskedPath(), procfs.Thread(thread).Groups()}
 }
 
 // ReadFirstUse reads a starter's input.
@@ -39,18 +39,18 @@ func ReadFirstUse(input io.Reader) (*FirstUse, error) {
 // completed adds what this host's processes of a job tell. A task that Slurm is just starting is hidden, so
 // the launcher stands for it, or else the script. And one that came by ssh lacks the variables of the job's submission.
 func (u FirstUse) completed(id string) FirstUse {
-	var script, launcher fuse.Start
+	var script, launcher procfs.Start
 	ownSession, _ := unix.Getsid(0)
-	for _, pid := range job.OtherProcesses() {
-		if session, _ := unix.Getsid(pid); session == ownSession || job.SchedulersJob(job.EnvironOf(pid)) != id {
+	for _, pid := range procfs.Others() {
+		if session, _ := unix.Getsid(pid); session == ownSession || job.SchedulersJob(procfs.EnvironOf(pid)) != id {
 			continue
 		}
-		start := fuse.StartOf(pid)
+		start := procfs.StartOf(pid)
 		if _, err := cmdline.Parse(start.Command); err == nil || launcher.Command == nil {
 			launcher = start
 		}
 		if script.Command == nil {
-			script, u.Groups = start, slices.Concat(u.Groups, fuse.GroupsOf(pid))
+			script, u.Groups = start, slices.Concat(u.Groups, procfs.Thread(pid).Groups())
 		}
 	}
 	if len(u.Environ) == 0 {

@@ -5,7 +5,7 @@ import (
 	"os"
 	"slices"
 
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A job has its groups from the scheduler, and a centre's listener has them from its node's name service.
@@ -21,4 +21,4 @@ func checkGroups(ofJob, ofListener []int) error {
 	return nil
 }
 
-func ownGroups() []int { return append(fuse.GroupsOf(os.Getpid()), os.Getgid()) }
+func ownGroups() []int { return append(procfs.Thread(os.Getpid()).Groups(), os.Getgid()) }

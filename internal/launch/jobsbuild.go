@@ -18,7 +18,7 @@ const jobsBuild = rpc.UserDir + "/treecache"
 
 // listenersProgram returns the link in /proc to that program, or "" if no listener of this user's is in sight.
 func listenersProgram(helper int) string {
-	for _, p := range rpc.Processes() {
+	for _, p := range procfs.Processes() {
 		if p.Parent != helper || int(p.UID) != os.Getuid() {
 			continue
 		}

@@ -144,6 +144,7 @@ func (m *mockHosts) run(world context.Context, host string, argv []string, input
 		}
 	case "echo $" + stepVariable: // as if the command had started no step
 		fmt.Fprintln(output, 0)
+	case "exit 0":
 	case rejoinScript: // the launcher then has no news of the host
 	default:
 		m.with(host, func(h *mockHost) { h.starts, h.stage = h.starts+1, listening })

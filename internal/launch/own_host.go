@@ -13,9 +13,9 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/wrap"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/listener"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -70,7 +70,7 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 // seeksProgram reports whether a thread only searches its PATH for treecache, in a directory that lacks it.
 // To start the job's own cache for that would take the prefix from the launch that is about to begin.
 func seeksProgram(thread int) bool {
-	file, found := job.CutSitePrefix(fuse.PathAskedBy(thread))
+	file, found := job.CutSitePrefix(procfs.Thread(thread).AskedPath())
 	if !found || filepath.Base(file) != filepath.Base(wrap.ProgramName) {
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -33,7 +34,7 @@ func followPlanning(ctx context.Context, progressed func()) {
 	before := ownCalls()
 	for timed.Sleep(ctx, rpc.Tick) == nil {
 		now := ownCalls()
-		if !slices.ContainsFunc(now, func(call rpc.Process) bool { return slices.Contains(before, call) }) {
+		if !slices.ContainsFunc(now, func(call procfs.Process) bool { return slices.Contains(before, call) }) {
 			progressed()
 			_ = os.WriteFile(progressFile, []byte("\n"), 0o600) // or else callers wait no longer than for a stalled one
 		}
@@ -42,7 +43,7 @@ func followPlanning(ctx context.Context, progressed func()) {
 }
 
 // ownCalls returns this process's threads that wait for more than work. One that is the same in two results has not woken between them.
-func ownCalls() (calls []rpc.Process) {
+func ownCalls() (calls []procfs.Process) {
 	idle := []int{unix.SYS_FUTEX, unix.SYS_EPOLL_PWAIT, unix.SYS_NANOSLEEP}
 	threads, _ := os.ReadDir("/proc/self/task") // without /proc nothing runs
 	for _, thread := range threads {
@@ -50,7 +51,7 @@ func ownCalls() (calls []rpc.Process) {
 		var number int
 		if _, running := fmt.Sscan(string(text), &number); running == nil && !slices.Contains(idle, number) {
 			id, _ := strconv.Atoi(thread.Name()) // the kernel wrote it
-			calls = append(calls, rpc.ProcessOf(id))
+			calls = append(calls, procfs.ProcessOf(id))
 		}
 	}
 	return calls

@@ -215,12 +215,12 @@ func (s site) askAt(ctx context.Context, address string, q question) ([]byte, er
 	return r.Answer, err
 }
 
-func (s site) rejoin(ctx context.Context, f *Fleet, host, orders string) (lines []byte) {
+func (s site) rejoin(ctx context.Context, f *Fleet, host, orders string) (lines []byte, tried bool) {
 	const restartTime = rpc.Patience/4 + rpc.Tick // the site helper's longest pause before another listener, and that one's start
 	if c, err := s.open(ctx, f.allocation.Address(host), restartTime, request{Rejoin: &question{f.Dir, orders}}); err == nil {
 		lines, _ = io.ReadAll(c) // what it says is all that counts
 	}
-	return lines
+	return lines, true
 }
 
 // open sends r on a connection that lasts until ctx ends. Patience is Redial's.

@@ -20,7 +20,6 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/wrap"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/handover"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/mounttable"
@@ -90,7 +89,7 @@ func SrunEpilog(ctx context.Context) error {
 
 // A hookedStep is that of the srun which runs this process.
 type hookedStep struct {
-	srun fuse.Start
+	srun procfs.Start
 	// commands is the directory of Slurm's.
 	commands string
 }
@@ -100,7 +99,7 @@ func stepOfParent() (hookedStep, error) {
 	if !strings.Contains(filepath.Base(program), "srun") {
 		return hookedStep{}, errors.New("this is not a child of srun; a centre's own SrunProlog or SrunEpilog must run treecache's by exec")
 	}
-	return hookedStep{fuse.StartOf(os.Getppid()), filepath.Dir(program)}, nil
+	return hookedStep{procfs.StartOf(os.Getppid()), filepath.Dir(program)}, nil
 }
 
 func (s hookedStep) hasOwnProlog() bool {
@@ -218,7 +217,7 @@ const shellDirVariable = "TASK_PWD"
 
 // CheckTaskInTmp is run by a task that is in /tmp, and fails if that was meant to start in the cache.
 func CheckTaskInTmp() error {
-	title := strings.Join(fuse.StartOf(os.Getppid()).Command, " ")          // which is still slurmstepd's
+	title := strings.Join(procfs.StartOf(os.Getppid()).Command, " ")        // which is still slurmstepd's
 	if os.Getenv(stepVariable) == "" || strings.Contains(title, ".batch") { // a script has that variable if a task submitted it
 		return CheckJobsDir()
 	}
@@ -231,12 +230,12 @@ func CheckTaskInTmp() error {
 	return nil
 }
 
-func componentsOf(srun fuse.Start) []cmdline.Component {
+func componentsOf(srun procfs.Start) []cmdline.Component {
 	return cmdline.Components(slices.Concat([]string{"srun"}, srun.Command[min(1, len(srun.Command)):]))
 }
 
 // taskDirs returns the directory of each of a step's components.
-func taskDirs(srun fuse.Start) (dirs []string) {
+func taskDirs(srun procfs.Start) (dirs []string) {
 	dir := wrap.SrunsDir(srun.Environ)
 	for _, component := range componentsOf(srun) {
 		if dir = cmp.Or(component.Options["chdir"], dir); !filepath.IsAbs(dir) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 func TestAStepsDirectoryIsFoundPastOptionsThatHideItsProgram(t *testing.T) {
@@ -19,7 +19,7 @@ func TestAStepsDirectoryIsFoundPastOptionsThatHideItsProgram(t *testing.T) {
 		"srun --chdir=/ env --chdir=/a id":          "/",
 		"srun -n1 id : --multi-prog -D b conf":      "/here/ /here/b",
 	} {
-		assert.Equal(t, strings.Fields(dirs), taskDirs(fuse.Start{Command: strings.Fields(line), Dir: "/here"}), line)
+		assert.Equal(t, strings.Fields(dirs), taskDirs(procfs.Start{Command: strings.Fields(line), Dir: "/here"}), line)
 	}
 }
 

@@ -13,7 +13,8 @@ type transport interface {
 	// ask returns what a subcommand, such as SummaryCommand, prints about the launch on a host.
 	ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error)
 	// rejoin gives a silent host's agent a line of orders. It returns a line if the host is up, and then the host's states.
-	rejoin(ctx context.Context, f *Fleet, host, orders string) (lines []byte)
+	// Tried is false if this machine could not even start a command.
+	rejoin(ctx context.Context, f *Fleet, host, orders string) (lines []byte, tried bool)
 }
 
 // shells is the transport that needs nothing of ours on the hosts.

@@ -122,19 +122,8 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	if !spec.Guest && !job.HasCPUQuota(os.DirFS("/")) {
 		options.Follower.Spinners = cores.NewSpinners(options.Dir, supervision.Ranks.Running)
 	}
-	options.Named = slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace, spec.SavedDirs)
-	for _, e := range spec.Environments {
-		options.Environments = append(options.Environments, e.Dirs...)
-	}
-	mounts, err := storage.ReadMounts()
-	if err != nil {
+	if err := describeStorage(&options, spec, fence); err != nil {
 		return err
-	}
-	manyMachines := spec.ManyMachines()
-	options.LeavesStorage = func(dir, to string) bool { return mounts.LeavesStorage(dir, to, manyMachines) }
-	options.Withholds = func(file string) bool {
-		// A root that lacks storage which this machine has takes its path for a local one.
-		return mounts.Withholds(file, manyMachines) || job.WithinAny(file, fence.Outside) && unix.Access(file, unix.R_OK) == nil
 	}
 	options.Unlocked = func(ctx context.Context, file string) error {
 		if spec.Saved(file) && isSaved(snapshots, file) || job.WithinAny(file, []string{job.RankDir, job.ScriptsDir}) {
@@ -152,11 +141,8 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	slog.Info("the prefix is mounted", "prefix", options.Dir, "instant", spec.Instant, "in place", spec.InPlace)
 	helper.Mounted()
 	follow(ahead, mounted)
-	serving, ended := make(chan struct{}), make(chan error, 1)
-	go func() { ended <- mounted.Run(func() { close(serving) }) }()
-	select {
-	case <-serving:
-	case err := <-ended:
+	ended, err := serve(mounted)
+	if err != nil {
 		return err
 	}
 	if err := hold.wait(); err != nil {
@@ -177,3 +163,34 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 // aheadShare is the part of its memory that a node may fetch ahead. Only a quarter is sure to be free
 // for items in transit, and half of that is left to hold what slower nodes have yet to ask for.
 const aheadShare = 8
+
+// describeStorage tells the mount which paths the job has named, and what this machine's own mounts show of them.
+func describeStorage(options *fuse.Options, spec *job.Spec, fence storage.Fence) error {
+	options.Named = slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace, spec.SavedDirs)
+	for _, e := range spec.Environments {
+		options.Environments = append(options.Environments, e.Dirs...)
+	}
+	mounts, err := storage.ReadMounts()
+	if err != nil {
+		return err
+	}
+	manyMachines := spec.ManyMachines()
+	options.LeavesStorage = func(dir, to string) bool { return mounts.LeavesStorage(dir, to, manyMachines) }
+	options.Withholds = func(file string) bool {
+		// A root that lacks storage which this machine has takes its path for a local one.
+		return mounts.Withholds(file, manyMachines) || job.WithinAny(file, fence.Outside) && unix.Access(file, unix.R_OK) == nil
+	}
+	return nil
+}
+
+// serve returns once m has taken up what earlier mount processes have left. The channel later says why it cannot go on.
+func serve(m *fuse.Mount) (<-chan error, error) {
+	serving, ended := make(chan struct{}), make(chan error, 1)
+	go func() { ended <- m.Run(func() { close(serving) }) }()
+	select {
+	case <-serving:
+		return ended, nil
+	case err := <-ended:
+		return nil, err
+	}
+}

@@ -168,6 +168,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 		return err
 	}
 	defer f.turn.leave()
+	if f.check != nil && r.Cache.Has(f.key) { // thousands of checks wait, and a node has asked for this name meanwhile
+		return nil
+	}
 	endRead, err := r.beginRead(f)
 	defer endRead()
 	if err != nil {
@@ -361,6 +364,13 @@ func (r *Root) count(f *fetch, size int) {
 		r.prefetched.Add(1)
 	}
 	r.fetchedBytes.Add(int64(size))
+	switch input := r.input.Load(); {
+	case input == nil || input.holds(f.key):
+	case isRange(f.key):
+		r.besideInput.Add(chunkOps)
+	default:
+		r.besideInput.Add(entryOps)
+	}
 	r.tally.Load().add(f, size, r.Scheduler.Now())
 	r.stamp(f.key, size)
 	r.renewEdges(f, size)

@@ -86,9 +86,11 @@ func (f *forecast) estimate(p progress, seen rate) (input extent, left time.Dura
 	if r.CacheItems > 0 {
 		share = min(share, float64(r.keepableFiles()-p.files)/float64(max(input.files-p.files, 1)))
 	}
-	seconds := seen.in.Seconds()*share*float64(ops)/float64(seen.ops) - patience
+	// Software can take nearly all of storage at first, but guesses at it at most double a hold. So the input is taken to get half or more.
+	took := seen.in.Seconds() * min(1, 2*float64(seen.ops)/float64(seen.ops+r.besideInput.Load()))
+	seconds := took*share*float64(ops)/float64(seen.ops) - patience
 	if p.dirsLeft == 0 && seen.bytes > 0 {
-		seconds = max(seconds, seen.in.Seconds()*share*float64(input.bytes-p.done)/float64(seen.bytes)-patience/resends)
+		seconds = max(seconds, took*share*float64(input.bytes-p.done)/float64(seen.bytes)-patience/resends)
 	}
 	return input, time.Duration(min(seconds, 1e9) * float64(time.Second))
 }

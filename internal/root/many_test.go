@@ -120,6 +120,30 @@ func TestAUserIsToldAtOnceHowLongRanksWillBeHeld(t *testing.T) {
 	}
 }
 
+func TestSoftwareThatComesFirstDoesNotMultiplyTheWaitThatAUserIsTold(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		const files = 3000
+		d := dataSet{f, []int{2, files}, 100}
+		f.perOp = 5 * time.Millisecond
+		f.root.Storage, f.root.Spec.Ranks, f.root.Spec.Paths = d, 2048, []string{"/d/000000"}
+		began := time.Now()
+		time.AfterFunc(time.Second/2, func() {
+			for i := range files / 2 {
+				go func() { _ = f.Await(f.Context(), item.EntryOf(fmt.Sprintf("/d/000001/%06d", i)), item.Ahead) }()
+			}
+		})
+		told := d.noticesOf(func() { require.NoError(f, f.demand(item.Start)) })
+		require.NotEmpty(f, told)
+		for _, n := range told {
+			left := time.Since(began) - n.at
+			wait, err := time.ParseDuration(strings.ReplaceAll(regexp.MustCompile(`about (\d+ [sm])`).FindStringSubmatch(n.text)[1], " ", ""))
+			require.NoError(f, err)
+			require.Less(f, wait, 2*left, n.text)
+			require.Greater(f, wait, left/3, n.text)
+		}
+	})
+}
+
 func TestTheDeadlineThatAHoldSuggestsNeedsNoHold(t *testing.T) {
 	var deadline time.Duration
 	withRoot(t, nil, func(f *fake) {

@@ -183,6 +183,8 @@ type Root struct {
 	lateRuns sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
+	// besideInput is about how many operations storage has spent on other things since the walk of the input began.
+	besideInput atomic.Int64
 	// meanRoom is the size of a node's cache: this one's, until a survey has told the mean.
 	meanRoom atomic.Int64
 	// silence is nil unless the latest search has found nodes silent.

@@ -180,3 +180,23 @@ func TestAnAnswerWithNoFetchToSpareWaitsForNoRound(t *testing.T) {
 		assert.EqualValues(t, 1, s.rounds.Load())
 	})
 }
+
+func TestACheckDoesNotGoToStorageIfARankHasAskedWhileItWaited(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		stopped, first, second := make(chan struct{}), item.StatOf(fileOf(0).Path), item.StatOf(fileOf(1).Path)
+		s := goByPaths(f, 100, holds)
+		f.root.Storage = stalling{s, first.Path, stopped}
+		go func() { _ = f.Await(f.Context(), first, item.Ahead) }() // it holds the directory
+		time.Sleep(time.Second / 10)
+		checked := make(chan error, 1)
+		go func() {
+			checked <- f.root.fetch(f.Context(), &fetch{key: second, urgency: item.Ahead, check: &check{run: new(run)}})
+		}()
+		time.Sleep(time.Second / 10)
+		require.Equal(t, 1, f.root.queueFigures().Waiting)
+
+		require.NoError(t, f.demand(second))
+		close(stopped)
+		assert.NoError(t, <-checked) // its run is empty, and would panic at an answer
+	})
+}

@@ -74,7 +74,7 @@ func (r *Root) environments() (tops []string) {
 		tops = append(tops, e.Dirs...)
 	}
 	for _, dir := range cached {
-		if _, d, err := r.resolve(dir); err == nil && isEnvironment(d) {
+		if p, d, err := r.resolve(dir); err == nil && !r.Spec.Saved(p) && isEnvironment(d) {
 			tops = append(tops, dir)
 		}
 	}

@@ -69,3 +69,10 @@ func TestSecuringTakesAFifthOfWhatCachesKeep(t *testing.T) {
 		assert.InDelta(t, f.root.keepable()/5/item.ChunkSize, f.chunkFetches(), 1)
 	})
 }
+
+func TestSecuringPassesOverASavedEnvironment(t *testing.T) {
+	withEnvironment(t, func(f *fake) { f.root.Spec.SavedDirs = []string{"/d"} }, func(f *fake) {
+		time.Sleep(time.Hour)
+		assert.False(t, f.Has(item.EntryOf("/d/sub")))
+	})
+}

@@ -69,7 +69,7 @@ func (r *Root) isBroken(f *fetch) bool {
 	return struck && f.urgency == item.Idle && strikes.(*atomic.Int64).Load() >= mostStrikes
 }
 
-// resolve returns the real path of one that the job names, and its directory if it is one.
+// resolve returns the real path of one that the job names, and its directory, which is nil in a saved tree.
 func (r *Root) resolve(name string) (p string, d *directory, err error) {
 	for again := true; again; again = r.pauseToRetry(err) {
 		if p, err = r.items(item.Ahead).realPath(r.ctx, name); err == nil && !r.Spec.Saved(p) {

@@ -49,7 +49,7 @@ func AwaitWave(ctx context.Context, cache Cache, number uint32) (Wave, error) {
 // startWave makes the item that lets a wave start.
 func (r *Root) startWave(ctx context.Context, key item.Key) error {
 	all, guess := r.allReaders()
-	nodes, files := int64(len(r.Spec.Nodes)), int64(all.patience/guess.in/opsPerFile)
+	nodes := int64(len(r.Spec.Nodes))
 	first, size := int64(0), nodes
 	if key.Index > 0 {
 		last, err := AwaitWave(ctx, r.Cache, key.Index-1)
@@ -58,14 +58,33 @@ func (r *Root) startWave(ctx context.Context, key item.Key) error {
 		}
 		first = last.End
 		if wanted := r.watchWave(last, all.patience); wanted > inStep {
-			size = (last.End - last.First) * files / wanted
+			_, guess = r.allReaders() // a root that has just taken over had timed nothing before the watch
+			size = (last.End - last.First) * all.filesInTime(guess) / wanted
+		} else if wanted == 0 || last.First > 0 { // a first wave that is seen to load in step has no time to lose
+			if next := r.firstToAnswer(last.First); next >= last.End { // the wave is frozen or lost, and has shown nothing
+				first, size = next, last.End-last.First
+			}
 		}
 	} else if !all.few(guess, 0) && !r.knowsFiles(ctx) {
-		size = nodes * files / all.count
+		size = nodes * all.filesInTime(guess) / all.count
 	}
 	end := min(first+max(size, 1), nodes)
 	slog.Info("a wave of nodes may start their ranks", "first", first, "end", end)
 	return r.publish(key, item.Answer{Meta: wire.Writer(nil).Int(first).Int(end)})
+}
+
+// filesInTime returns how many files storage can give before the readers' patience ends.
+func (rs readers) filesInTime(guess rate) int64 { return int64(rs.patience / guess.in / opsPerFile) }
+
+// firstToAnswer passes over the nodes that are silent, from node on.
+func (r *Root) firstToAnswer(node int64) int64 {
+	readings := r.Peers.Readings(r.ctx)
+	for ; node < int64(len(r.Spec.Nodes)); node++ {
+		if _, answers := readings[int(node)]; answers {
+			break
+		}
+	}
+	return node
 }
 
 // knowsFiles reports whether a site's snapshot or an earlier launch has the software's files, each of which then costs only a stat.

@@ -66,7 +66,7 @@ func (s Summary) advice(launch Launch) (lines []string) {
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
 		lines = append(lines,
-			"the cache is read-only: have ranks write elsewhere (TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH, datasets.disable_caching() in Hugging Face), or cache only what they read",
+			"the cache is read-only: have ranks write by a relative or ordinary path and not through __file__, or elsewhere (TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH, datasets.disable_caching() in Hugging Face), or cache only what they read",
 			"if they make an index again that is saved beside their input, it goes by the input's own path: cache that with --in-place")
 	}
 	if r.Uncompiled > 0 {

@@ -82,6 +82,8 @@ func (g *groupStat) validate(turn Turn, read func(), look func() (stat, error)) 
 				mine.gather(min(statsWorthWaiting*before.took, longestWait))
 			case <-mine.overfull:
 			}
+		} else {
+			mine.gather(0)
 		}
 		g.mu.Lock()
 		g.open = false

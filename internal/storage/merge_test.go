@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -143,4 +144,28 @@ func TestEvenUrgentReadsFillLargeGroupsWhileStorageIsBusy(t *testing.T) {
 		all.Wait()
 		assert.LessOrEqual(t, stats, 25)
 	})
+}
+
+// unhurried is the turn of a read that nobody waits for.
+type unhurried struct{ alone }
+
+func (unhurried) IsUrgent() bool { return false }
+
+func TestTheFirstReadOfAFileWaitsForTheOthersUnlessARankWantsIt(t *testing.T) {
+	for turn, want := range map[Turn]int64{unhurried{}: 1, alone{}: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				g     groupStat
+				all   sync.WaitGroup
+				stats atomic.Int64
+			)
+			for _, took := range []time.Duration{time.Millisecond, 2 * time.Millisecond} {
+				all.Go(func() {
+					_, _ = g.validate(turn, func() { time.Sleep(took) }, func() (stat, error) { stats.Add(1); return stat{}, nil })
+				})
+			}
+			all.Wait()
+			assert.Equal(t, want, stats.Load())
+		})
+	}
 }

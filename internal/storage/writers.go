@@ -3,13 +3,12 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -55,7 +54,7 @@ func (c *call) awaitWriters(h *handle) error {
 		// The search waits for each process's mmap lock, which a rank may hold while it waits for this very read.
 		if errors.Is(err, unix.EAGAIN) && !h.mappingsStamp.Load() {
 			if pid, ok := mapper(h); ok {
-				return refuse(unix.ESTALE, "%q is mapped for writing by process %s, so it can change unnoticed; "+
+				return refuse(unix.ESTALE, "%q is mapped for writing by process %d, so it can change unnoticed; "+
 					"start the job when that has finished", h.path, pid)
 			}
 			h.mappingsStamp.Store(h.mount.traits().StampsFirstStore)
@@ -129,16 +128,14 @@ func (c *call) awaitTruncation(h *handle) error {
 
 // mapper finds a process with a shared, writable mapping of h. It goes by the
 // mount's device, which for a Btrfs subvolume is not the one that stat shows.
-func mapper(h *handle) (pid string, ok bool) {
+func mapper(h *handle) (pid int, ok bool) {
 	inode := fmt.Sprintf(" %02x:%02x %d ", unix.Major(h.mount.device), unix.Minor(h.mount.device), h.seen.Ino)
-	files, _ := filepath.Glob("/proc/[0-9]*/maps")
-	for _, file := range files {
-		maps, _ := os.ReadFile(file) // other users' are closed
-		for line := range strings.Lines(string(maps)) {
+	for _, pid := range procfs.All() {
+		for line := range strings.Lines(procfs.Read(pid, "maps")) { // other users' are closed
 			if start, _, ok := strings.Cut(line, inode); ok && (strings.Contains(start, "w-s") || strings.Contains(start, "wxs")) {
-				return filepath.Base(filepath.Dir(file)), true
+				return pid, true
 			}
 		}
 	}
-	return "", false
+	return 0, false
 }

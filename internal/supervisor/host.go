@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 )
 
 // Config says what a machine runs.
@@ -72,7 +72,7 @@ type Host struct {
 	threadLimit uint64 // of ranks
 	verdict     verdict
 	hadRanks    atomic.Bool // of any kind
-	users       fuse.Users  // set if there is an overseer; it stays open, for WasUsed
+	users       guard.Users // set if there is an overseer; it stays open, for WasUsed
 	spec        *os.File    // encoded once for all children
 	environ     []string    // the children's environment
 	timerSlack  time.Duration
@@ -131,7 +131,7 @@ func Start(c Config) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	if c.Overseer != nil {
-		if h.users, err = fuse.NewUsers(); err != nil {
+		if h.users, err = guard.NewUsers(); err != nil {
 			return nil, errors.Join(err, h.Close())
 		}
 	}
@@ -216,7 +216,7 @@ func (h *Host) failRunningRanks() {
 	}
 	found := make([]runSet, len(dirs))
 	if h.restartable && len(dirs) > 0 && job.InUse(h.state) { // one search serves all nodes, since it looks at every process
-		_, found = killRanks(fuse.SoftwareOf(h.Nodes[0].Spec), true, func() {}, dirs...) // the mount processes still answer
+		_, found = killRanks(guard.SoftwareOf(h.Nodes[0].Spec), true, func() {}, dirs...) // the mount processes still answer
 	}
 	for i, n := range h.Nodes {
 		if running[i] || len(found[i].list()) > 0 {

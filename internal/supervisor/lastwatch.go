@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/internal/sys/procfs"
 )
 
@@ -26,7 +25,7 @@ func (in Inheritance) WatchOthers() {
 		return
 	}
 	go func() {
-		supervisor := proc.ID(os.Getppid())
+		supervisor := procfs.ID(os.Getppid())
 		var own, others stillness
 		for {
 			time.Sleep(untilLook())
@@ -46,21 +45,21 @@ type stillness struct {
 }
 
 // beats is called at each, and returns how many it has lasted.
-func (s *stillness) beats(processes ...proc.ID) int {
+func (s *stillness) beats(processes ...procfs.ID) int {
 	before := s.cpuTime
 	s.cpuTime = 0
 	for _, p := range processes {
 		s.cpuTime += p.CPUTime()
 	}
-	if s.count++; s.cpuTime != before || slices.ContainsFunc(processes, func(p proc.ID) bool { return p.Runnable() || p.Blocked() }) {
+	if s.count++; s.cpuTime != before || slices.ContainsFunc(processes, func(p procfs.ID) bool { return p.Runnable() || p.Blocked() }) {
 		s.count = 0
 	}
 	return s.count
 }
 
 // holdersOf returns the processes that keep the mount in dir open, but for its supervisor.
-func holdersOf(dir job.Dir) (holders []proc.ID) {
-	for _, pid := range job.OtherProcesses() {
+func holdersOf(dir job.Dir) (holders []procfs.ID) {
+	for _, pid := range procfs.Others() {
 		// A rank's command line is behind a lock that its call on the mount may hold.
 		if procfs.Read(pid, "comm") != "treecache\n" {
 			continue
@@ -68,7 +67,7 @@ func holdersOf(dir job.Dir) (holders []proc.ID) {
 		line := procfs.Read(pid, "cmdline")
 		for _, command := range []string{MountProcessCommand, LifelineCommand, WatcherCommand} {
 			if line == fmt.Sprintf("treecache\x00%s\x00%s\x00", command, dir) {
-				holders = append(holders, proc.ID(pid))
+				holders = append(holders, procfs.ID(pid))
 			}
 		}
 	}
@@ -76,13 +75,13 @@ func holdersOf(dir job.Dir) (holders []proc.ID) {
 }
 
 // endHungNode kills the supervisor last, since that ends this process, kills the tethered ranks and then lets calls fail.
-func endHungNode(local job.Local, supervisor proc.ID, holders []proc.ID) {
+func endHungNode(local job.Local, supervisor procfs.ID, holders []procfs.ID) {
 	go slog.Error("all of its other processes hang, so it ends them, and stops the ranks that have software there")
 	end := func() {
 		for _, p := range append(holders, supervisor) {
 			_ = syscall.Kill(int(p), syscall.SIGKILL) // it may just have ended
 		}
 	}
-	killRanks(fuse.SoftwareOf(local.Spec), len(local.Spec.InPlace) > 0, end, local.Dir)
+	killRanks(guard.SoftwareOf(local.Spec), len(local.Spec.InPlace) > 0, end, local.Dir)
 	end()
 }

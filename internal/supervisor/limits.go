@@ -10,7 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A Load is what a job asks of one machine.
@@ -102,7 +102,7 @@ func otherThreadsIfOver(few int) int {
 	if scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all); all <= few {
 		return 0
 	}
-	return proc.UsersOtherThreads()
+	return procfs.UsersOtherThreads()
 }
 
 func processIDs() int {

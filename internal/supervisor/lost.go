@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/internal/supervisor/mountns"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -34,7 +34,7 @@ func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
 		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
-		_, found := killRanks(fuse.SoftwareOf(n.Spec), true, unblock, n.Dir)
+		_, found := killRanks(guard.SoftwareOf(n.Spec), true, unblock, n.Dir)
 		if runs := found[0].list(); len(runs) > 0 || len(n.ranks()) > 0 {
 			n.failForLostMount(why, runs...)
 		}
@@ -59,9 +59,9 @@ func (n *Node) hasLostMount() bool {
 var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMIX_RANK", "PALS_RANKID", "FLUX_TASK_RANK"}
 
 // errorsCount reports whether a process is of a rank whose errors fail the job.
-func errorsCount(start fuse.Start) bool {
+func errorsCount(start procfs.Start) bool {
 	has := func(variable string) bool { return job.Getenv(start.Environ, variable) != "" }
-	return !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has)
+	return !guard.TakesPlainErrors(start) && slices.ContainsFunc(rankVariables, has)
 }
 
 // A runSet has the runs of some processes, with "" for any that is in none. It is safe for concurrent use.
@@ -91,15 +91,15 @@ func (s *runSet) list() []job.Runs {
 //
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
-func killRanks(software fuse.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []runSet) {
+func killRanks(software guard.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []runSet) {
 	found, prefixes := make([]runSet, len(nodes)), make([]string, len(nodes))
 	for i, dir := range nodes {
 		prefixes[i] = dir.Prefix()
 	}
 	finder := sync.OnceValue(func() func(string) int { return mountns.Finder(nodes) }) // within a look, since the disk may have stalled
-	killed = killAll(job.OtherProcesses, func(pid int) bool {
+	killed = killAll(procfs.Others, func(pid int) bool {
 		if holdsNamespace {
-			if i := finder()(fmt.Sprint("/proc/", pid)); i >= 0 {
+			if i := finder()(procfs.Dir(pid)); i >= 0 {
 				found[i].add("") // a look at its environment could block
 				return true
 			}
@@ -108,8 +108,8 @@ func killRanks(software fuse.Software, holdsNamespace bool, unblock func(), node
 		if i < 0 {
 			return false
 		}
-		start := fuse.StartOf(pid)
-		doomed := job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start.Enrolment(prefixes[i]))
+		start := procfs.StartOf(pid)
+		doomed := job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(guard.EnrolmentOf(start, prefixes[i]))
 		if doomed || errorsCount(start) {
 			found[i].add(job.RunsIn(start.Environ))
 		}
@@ -186,7 +186,7 @@ func parentsFirst(pids []int) (ordered []int, parents map[int]int) {
 	parents = map[int]int{}
 	unplaced := map[int]bool{}
 	for _, pid := range pids {
-		parents[pid], unplaced[pid] = proc.ID(pid).Parent(), true
+		parents[pid], unplaced[pid] = procfs.ID(pid).Parent(), true
 	}
 	var place func(pid int)
 	place = func(pid int) {

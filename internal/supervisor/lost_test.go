@@ -16,7 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A blameList is an Overseer whose commands fail for all that they are told.
@@ -44,7 +45,7 @@ func TestALostMountFailsTheRunOfARankThatIsNotWrapped(t *testing.T) {
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(t, err)
 
-	_, found := killRanks(fuse.Software{}, false, func() {}, n.Dir)
+	_, found := killRanks(guard.Software{}, false, func() {}, n.Dir)
 	n.failForLostMount(io.EOF, found[0].list()...)
 	assert.Contains(t, blamed.runs, runs)
 }
@@ -60,7 +61,7 @@ func TestAParentIsKilledBeforeItsChildThoughTheLookAtItIsSlower(t *testing.T) {
 	require.NoError(t, err)
 
 	childSeen := make(chan struct{}, 1)
-	killAll(job.OtherProcesses, func(pid int) bool {
+	killAll(procfs.Others, func(pid int) bool {
 		switch pid {
 		case child:
 			childSeen <- struct{}{}

@@ -14,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -144,10 +145,10 @@ func (n *Node) runMountProcess(ctx context.Context, g *gap, ready func()) (next 
 }
 
 // watchAlarm sends on n.overdue whenever a mount process has been late with a call for overdueLooks, though it
-// waits for neither a core nor a disk. It lasts until the alarm is closed. See fuse.Alarm.
+// waits for neither a core nor a disk. It lasts until the alarm is closed. See deadline.Alarm.
 func (n *Node) watchAlarm() {
 	for late := 0; proc.AwaitReadable(n.alarm); {
-		mountProcess := proc.ID(n.mountProcess.Load())
+		mountProcess := procfs.ID(n.mountProcess.Load())
 		if !mountProcess.Exiting() {
 			_ = syscall.Kill(int(mountProcess), syscall.SIGCONT) // that may be all that it needs
 		}

@@ -16,7 +16,7 @@ import (
 	"kestrel.example/treecache/internal/cache/store"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/job/restart"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/sys/timed"
 )
@@ -32,7 +32,7 @@ type Node struct {
 	ledgerPath string
 	// These are set by run, and closed after it has returned.
 	cache, control, namespace *os.File
-	// alarm is the timer of the mount process's fuse.Alarm. See watchAlarm for overdue.
+	// alarm is the timer of the mount process's deadline.Alarm. See watchAlarm for overdue.
 	alarm   *os.File
 	overdue chan struct{}
 	// mountHolder is set by run, before mount process is.
@@ -112,7 +112,7 @@ func (n *Node) run(ctx context.Context) {
 		n.alarm = os.NewFile(uintptr(timer), "alarm")
 		n.cache, err = store.NewArena(n.CacheSize, n.host.cacheMemory)
 		if err == nil {
-			n.mountHolder, err = mountholder.Open(n.Dir, fuse.SoftwareOf(n.Spec), n.alarm, n.enrolled)
+			n.mountHolder, err = mountholder.Open(n.Dir, guard.SoftwareOf(n.Spec), n.alarm, n.enrolled)
 		}
 		return err
 	})
@@ -185,7 +185,7 @@ func (n *Node) open(ctx context.Context) {
 func RunNamespace(in Inheritance) error {
 	return attachmentOf(in.Local.Spec).keepBinds(in, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
-		killRanks(fuse.SoftwareOf(in.Local.Spec), true, func() {}, in.Local.Dir)
+		killRanks(guard.SoftwareOf(in.Local.Spec), true, func() {}, in.Local.Dir)
 	})
 }
 

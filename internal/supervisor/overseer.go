@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// An Overseer stands for commands elsewhere, whose exit status tells of this machine's errors. See fuse.Oversight.
+// An Overseer stands for commands elsewhere, whose exit status tells of this machine's errors. See guard.Oversight.
 type Overseer interface {
 	// Blame tells of an error in a process of runs. What it returns waits so long to learn that a command will fail for it.
 	Blame(runs job.Runs, why error) (isReported func(patience time.Duration) bool)
@@ -27,14 +27,14 @@ type Overseer interface {
 }
 
 // oversight is the mount process's side of an Overseer.
-func (in Inheritance) oversight() *fuse.Oversight {
+func (in Inheritance) oversight() *guard.Oversight {
 	if in.users == nil {
 		return nil
 	}
-	return &fuse.Oversight{
-		Users: fuse.Users{File: in.users},
+	return &guard.Oversight{
+		Users: guard.Users{File: in.users},
 		Used:  func() { in.tell(wasUsed, "") },
-		Ask: func(h fuse.Harm) {
+		Ask: func(h guard.Harm) {
 			text, _ := json.Marshal(h) // never fails
 			in.tell(wouldHarm, string(text))
 		},
@@ -46,10 +46,10 @@ func (h *Host) WasUsed() bool { return h.users.File != nil && !proc.Pending(h.us
 
 // rule answers the detail of wouldHarm.
 func (n *Node) rule(detail string) {
-	var h fuse.Harm
+	var h guard.Harm
 	_ = json.Unmarshal([]byte(detail), &h) // the mount process has written it
 	isReported := n.host.verdict.overseer.Blame(h.Runs, jobFailure(n.Node, errors.New(h.Why)))
-	go func() { n.mountHolder.Rule(fuse.Ruling{ID: h.ID, Reported: isReported(fuse.LongestRuling)}) }()
+	go func() { n.mountHolder.Rule(guard.Ruling{ID: h.ID, Reported: isReported(guard.LongestRuling)}) }()
 }
 
 // failJob is for a failure that any of n's ranks may have met. Those that no command will fail for do not go on.

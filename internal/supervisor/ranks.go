@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A job that the cache gave an error must not exit 0. The mount process tells the supervisor of such an
@@ -60,7 +61,7 @@ func (n *Node) noteFailure(why error) {
 }
 
 // enrolled is called before a rank starts.
-func (n *Node) enrolled(rank fuse.Rank) {
+func (n *Node) enrolled(rank guard.Rank) {
 	putFirstForOOMKiller(rank.PID, n.host.share)
 	limitThreads(rank.PID, n.host.threadLimit)
 	if !rank.TakesPlainErrors {
@@ -128,7 +129,7 @@ func (h *Host) HasRanks() bool { return slices.ContainsFunc(h.Nodes, (*Node).has
 // cache on every node. A user may only raise a score, which is in thousandths of the job's memory.
 func putFirstForOOMKiller(pid int, thousandths int64) {
 	var own, its int64
-	file := fmt.Sprintf("/proc/%d/oom_score_adj", pid)
+	file := procfs.Path(pid, "oom_score_adj")
 	scan("/proc/self/oom_score_adj", "%d", &own)
 	scan(file, "%d", &its)
 	_ = os.WriteFile(file, []byte(strconv.FormatInt(min(max(own+thousandths, its), 1000), 10)), 0) // a rank runs without

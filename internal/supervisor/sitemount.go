@@ -12,7 +12,7 @@ import (
 	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/supervisor/mountns"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // siteMount is the attachment at a centre's installation. The job's holder mounts the mount process on job.SitePrefix, and covers
@@ -45,7 +45,7 @@ func (siteMount) runMountProcess(ctx context.Context, n *Node) {
 		if wasStarting := n.announce(err); !wasStarting {
 			go n.endJobIfOverdue()
 			go func() { // a look can wait behind a call on the dead mount
-				if slices.ContainsFunc(job.OtherProcesses(), isRankOnSitePrefix) {
+				if slices.ContainsFunc(procfs.Others(), isRankOnSitePrefix) {
 					n.failForLostMount(err)
 				}
 			}()
@@ -94,9 +94,9 @@ func (siteMount) equip(in Inheritance, s *fuse.Supervision) {
 
 // isRankOnSitePrefix reports whether a process is of a rank that has a file of the cache open, or names the prefix in its command or variables.
 func isRankOnSitePrefix(pid int) bool {
-	start := fuse.StartOf(pid)
+	start := procfs.StartOf(pid)
 	words := slices.Concat(start.Command, start.Environ)
-	return errorsCount(start) && (proc.ID(pid).Holds(job.SitePrefix) || !slices.Equal(job.Marked(words), words) && job.Shares(pid, job.SitePrefix))
+	return errorsCount(start) && (procfs.ID(pid).Holds(job.SitePrefix) || !slices.Equal(job.Marked(words), words) && job.Shares(pid, job.SitePrefix))
 }
 
 func (siteMount) checkBinds() error { return nil }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // `treecache exec` names only a directory. If two jobs are given the same one, the ranks of the
@@ -84,7 +84,7 @@ func mayBeLeftOver(dir job.Dir) bool {
 }
 
 func lineageOf(pid int) (lineage string) {
-	for ; pid > 0; pid = proc.ID(pid).Parent() {
+	for ; pid > 0; pid = procfs.ID(pid).Parent() {
 		lineage += fmt.Sprint(pid, " ")
 	}
 	return lineage

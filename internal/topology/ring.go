@@ -42,17 +42,18 @@ func (t *Topology) walkRing(from, count int) []Node {
 	return nodes
 }
 
-// chunksPerOpen is how many chunks of a file are worth the operation that it costs one more reader to find it.
-const chunksPerOpen = 16
+// runLength is how many chunks in a row one reader takes. It reads those together, so they share
+// its stat. They are also worth the operation that it costs one more reader to find the file.
+const runLength = 16
 
 // Reader returns the node that reads a chunk from storage, in a file of so many, once skip others have been
-// passed over. The readers are the root and the nodes after it on the ring. A file's chunks take turns among
-// some of them. If that is all nodes, each chunk is read by its first replica, which spares it a trip.
+// passed over. The readers are the root and the nodes after it on the ring. A file's runs of chunks take turns
+// among some of them. If that is all nodes, each chunk is read by its first replica, which spares it a trip.
 func (t *Topology) Reader(root Node, readers int, chunk item.Key, chunks uint32, skip int) Node {
 	size, first, id := len(t.ring), int(t.places[root].ring), t.ID(chunk)
 	readers = min(readers, size)
-	sharing := min(max(int(chunks/chunksPerOpen), 1), readers)
-	turn := int(id.Place()-chunk.Index) + inLaps(chunk.Index, sharing)
+	sharing := min(max(int(chunks/runLength), 1), readers)
+	turn := int(id.Place()-chunk.Index) + inLaps(chunk.Index/runLength, sharing)
 	if sharing == size {
 		turn = t.firstReplica(id) + size - first
 	}

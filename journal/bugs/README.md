@@ -334,7 +334,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`watch3-idle-array-floods-storage`](watch3-idle-array-floods-storage.md) | Each idle job with a tree in place asked storage ten times a second |
 | open | [`operator4-snapshot-of-moved-tree`](operator4-snapshot-of-moved-tree.md) | No job can use a snapshot once a symlink stands in the way to its tree |
 | fixed | [`check4-moved-tree-refused-without-userns`](check4-moved-tree-refused-without-userns.md) | Where user namespaces are forbidden, a moved tree's snapshot was refused, though the prefix could serve it |
-| fixed | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
+| refused | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` hung if a symlink beside FILE led to broken storage. It now stops there, and removes nothing |
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
 | fixed | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
@@ -395,7 +395,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`recovery3-trial-spends-last-fetch`](recovery3-trial-spends-last-fetch.md) | A root's trial handover cost items their last fetch |
 | fixed | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
 | fixed | [`hidden-reader-stays-stopped`](hidden-reader-stays-stopped.md) | A reader that `/proc` hides stayed stopped for ever, if the mount process died while testing it |
-| open | [`frozen-first-wave-starts-all`](frozen-first-wave-starts-all.md) | If the first wave's node freezes, all other ranks start at once and can get `EIO` |
+| fixed | [`frozen-first-wave-starts-all`](frozen-first-wave-starts-all.md) | If the first wave's node freezes, all other ranks start at once and can get `EIO` |
 | fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
 | fixed | [`second3-dead-submount-refuses-job`](second3-dead-submount-refuses-job.md) | A dead mount within `--path` input refused a large job that never reads it |
 | fixed | [`second3-one-item-blocks-handover`](second3-one-item-blocks-handover.md) | One item on its second fetch kept a root whose reads fail in the lead |
@@ -481,13 +481,20 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 |---|---|---|
 | limit | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
 | open | [`shell-ranks-starve-root`](shell-ranks-starve-root.md) | Shell ranks that work on slow storage flood it, and reads through the cache fail |
-| open | [`later-program-runs-live-code`](later-program-runs-live-code.md) | A later program on a launcher's line is checked against the first one's working directory, and so can load live code. It has no script. |
-| open | [`unstartable-host-taken-for-down`](unstartable-host-taken-for-down.md) | A script exited 0 though a step had missed its file, on a host where treecache could start nothing. It has no script. |
-| limit | [`program-adds-working-directory`](submit-runs-live-code.md) | A program that itself adds the working directory to `sys.path` imports live code. It has no script. |
+| refused | [`later-program-runs-live-code`](later-program-runs-live-code.md) | A later program on a launcher's line was checked against the first one's working directory, and so could load live code |
+| fixed | [`unstartable-host-taken-for-down`](unstartable-host-taken-for-down.md) | A script exited 0 though a step had missed its file, on a host where treecache could start nothing |
+| fixed | [`securing-crashes-on-snapshot`](securing-crashes-on-snapshot.md) | The root crashed two minutes into a job that had a snapshot |
+| fixed | [`test-job-gets-other-nodes`](test-job-gets-other-nodes.md) | A test failed by chance, since Slurm gave its job other nodes than it meant |
+| open | [`ssh-meets-ending-job`](test-job-gets-other-nodes.md) | By `ssh` to a node outside its job, a process can meet the ending cache of an earlier job, and find files missing. It has no script. |
+| open | [`readlink-fails-with-changed-target`](../twelfth-independent-check.md#findings) | In an environment, `readlink` of an unchanged symlink gives `ESTALE` once its target has changed |
+| open | [`last-hedge-hides-change`](../twelfth-independent-check.md#findings) | A changed file gave `EIO` and not `ESTALE`, when its last fetch was a hedge. It was seen once, and has no script. |
+| open | [`broken-mount-spends-fetches`](../twelfth-independent-check.md#findings) | A root with a broken mount can spend two fetches, so that one crash then costs a file. It was seen once, and has no script. |
+| limit | [`program-adds-working-directory`](program-adds-working-directory.md) | A program that itself adds the working directory to `sys.path` imports live code |
+| limit | [`stored-path-leads-to-siblings-view`](stored-path-leads-to-siblings-view.md) | On a site's shared node, a stored path leads into another job's older view |
 | open | [`flux-script-host-keeps-mount`](flux-kills-lingering-agents.md) | If a Flux script does not call `stop`, its own host keeps a dead mount. `TestACacheEndsWithFluxsScript` shows it on a real Flux. |
-| open | [`down-hosts-delay-end`](walled-host-taken-for-down.md) | A script's end waits up to 10 s for every 32 hosts that are down. It has no script. |
-| open | [`overloaded-errors-outlast-outage`](errors-outlast-outage.md) | On overloaded cores, `EIO` can come over 5 s after an outage. `tcfault scenarios storage-fail` shows it. |
-| open | [`shards-slow-to-pacing-floor`](../eleventh-independent-check.md#findings) | Shards of input that outgrows the caches can slow to 0.7 MB/s a node. It has no script. |
+| open | [`down-hosts-delay-end`](walled-host-taken-for-down.md) | A script's end waits up to 10 s for every 32 hosts that are down |
+| open | [`overloaded-errors-outlast-outage`](errors-outlast-outage.md) | After a long outage, a read of what had timed out gives `EIO` at once, until the root has caught up |
+| open | [`shards-slow-to-pacing-floor`](shards-slow-to-pacing-floor.md) | Shards of small records are fetched one by one if the input outgrows the caches |
 | fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
 | fixed | [`memory-test-spans-a-rest`](memory-test-spans-a-rest.md) | A test of damaged memories failed now and then on a busy machine |
 | fixed | [`memory2-dotdot-skips-snapshot-owner`](memory2-dotdot-skips-snapshot-owner.md) | A snapshot named with `..` skipped the check of who had made it |
@@ -632,7 +639,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`user-exclude-ignored`](user-exclude-ignored.md) | `--exclude DIR` is accepted and does nothing if DIR is beside the code, or is a symlink in a directory that was reached by a symlink |
 | fixed | [`user-open-mpi-5-workers-read-live`](user-open-mpi-5-workers-read-live.md) | Under Open MPI 5, the workers of `MPI_Comm_spawn` read live storage for a directory in place, while their driver reads the cache |
 | limit | [`ssh-ranks-read-live-in-place`](ssh-ranks-read-live-in-place.md) | With `--in-place`, a worker that a rank starts by `ssh` reads newer bytes than the rank, and the job exits 0 |
-| fixed | [`user-added-overlap-loses-gpus`](user-added-overlap-loses-gpus.md) | The `--overlap` that `treecache run` adds takes GPUs away from the ranks |
+| refused | [`user-added-overlap-loses-gpus`](user-added-overlap-loses-gpus.md) | The `--overlap` that `treecache run` adds takes GPUs away from the ranks |
 | fixed | [`review-env-before-srun-changes-rank-count`](review-env-before-srun-changes-rank-count.md) | From Slurm 24.05, `treecache run -- env ... srun` starts the wrong number of ranks, or waits for ever, if `env` sets or removes one of srun's variables |
 | fixed | [`unlisted-scheduler-finds-no-files`](unlisted-scheduler-finds-no-files.md) | Under a scheduler that treecache does not know, ranks on other hosts find no input, and `run` says that the cache was used and exits 0 |
 | fixed | [`slurm-path-search-differs`](slurm-path-search-differs.md) | `srun bin/solver` runs another program under treecache than without it |
@@ -688,7 +695,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 |---|---|---|
 | fixed | [`start-hosts-stampede-seeds`](start-hosts-stampede-seeds.md) | If one level of the start's tree takes over a second, the hosts below it crowd onto the seeds, transfers are cut off and begun again, and a healthy launch fails |
 | fixed | [`scale-roll-call-never-ends`](scale-roll-call-never-ends.md) | If each Slurm step had a task that was 2 s late, the cache never started |
-| open | [`scale-cut-between-two-racks-fails-job`](scale-cut-between-two-racks-fails-job.md) | A lost link between two racks gives EIO on nearly all nodes, even those of a third rack that can reach every node |
+| fixed | [`scale-cut-between-two-racks-fails-job`](scale-cut-between-two-racks-fails-job.md) | A lost link between two racks gives EIO on nearly all nodes, even those of a third rack that can reach every node |
 | fixed | [`scale-rack-lost-in-preload-fails-reads`](scale-rack-lost-in-preload-fails-reads.md) | If a rack crashes during a `--path` preload, ranks are let go as if nothing was lost, and get EIO on healthy nodes |
 | fixed | [`review-small-files-starve-large-read`](review-small-files-starve-large-read.md) | While some hundreds of readers keep reading small files, a read of any file over 1 MiB never gets its turn at storage, and gives EIO |
 | fixed | [`review-hung-prefetches-block-healthy-files`](review-hung-prefetches-block-healthy-files.md) | Once 64 prefetches hang on files that no rank wants, the root fetches nothing more from that file system, and healthy files give EIO |
@@ -892,7 +899,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`input-lost-node-fails-later-pass`](input-lost-node-fails-later-pass.md) | A node that is lost in the second pass over large input makes reads fail on healthy nodes |
 | fixed | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
 | fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |
-| open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over eight environments, an install in one at an unlike path gets no warning |
+| open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over a dozen environments at unlike paths, an install in one can get no warning |
 | fixed | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | A data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
 | fixed | [`mistyped-path-in-snapshot-runs-empty`](mistyped-path-in-snapshot-runs-empty.md) | A mistyped `--path` below a saved directory was accepted, so ranks found no input |
 | refused | [`noatime-everywhere-finds-no-input`](noatime-everywhere-finds-no-input.md) | With `/tmp` and `/dev/shm` both `noatime`, a script on a login node finds no input, and the job exits 0 |
@@ -930,7 +937,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input on one disk of mergerfs gave EIO if the disks were out of sight |
 | fixed | [`variable-on-stalled-storage-hangs-snapshot`](variable-on-stalled-storage-hangs-snapshot.md) | Since 1afbab37, a launch from a snapshot by the prefix hangs if any variable names a path on other, stalled storage |
 | fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |
-| open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
+| fixed | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle root node woke every 250 ms to look at its counts |
 | limit | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |
 | refused | [`bare-argument-skips-snapshot`](bare-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `data` reads live storage, and the job exits 0 |
 | fixed | [`busy-fuse-storage-slows-preload`](busy-fuse-storage-slows-preload.md) | On busy FUSE storage, a preload of small files took a third longer than it had |
@@ -998,3 +1005,15 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`refused-storage-that-root-lacks`](refused-storage-that-root-lacks.md) | Refused storage, or a nested automount, that the root node lacks looked empty |
 | fixed | [`site-unknown-user-fails-plain-job`](site-unknown-user-fails-plain-job.md) | A job that never used the cache failed if its first node could not look up its user |
 | fixed | [`wide-warmer-uses-up-threads`](wide-warmer-uses-up-threads.md) | On a node with many cores, a job that `ulimit -u` had room for crashed its cache process |
+| refused | [`later-program-escapes-checks`](later-program-escapes-checks.md) | A later program's variables, shell or directory could lead past a snapshot |
+| refused | [`several-programs-run-in-tmp`](several-programs-run-in-tmp.md) | On an `srun` line with several programs, one that was to start in the cache ran in `/tmp` |
+| fixed | [`first-job-warns`](first-job-warns.md) | The README's first job printed a false warning, and two cautions |
+| fixed | [`submit-progress-passes-total`](submit-progress-passes-total.md) | A submission's progress passed its own total |
+| fixed | [`hold-estimate-multiplied`](hold-estimate-multiplied.md) | A held launch told the user to expect 30 minutes, for a wait of 3.5 |
+| open | [`runs-slow-link-bound-hold`](runs-slow-link-bound-hold.md) | Runs of 16 chunks lengthen a hold that the readers' links limit. It has no script, since only a timing shows it |
+| open | [`reports-julia-session-kills-job`](reports-julia-session-kills-job.md) | Loading a Julia package outside the job kills a rank that loads it later |
+| open | [`reports-scattered-reads-multiply`](reports-scattered-reads-multiply.md) | Small scattered reads of input that outgrows the caches cost storage over four times its own operations |
+| limit | [`reports-prefix-misses-saved-index`](reports-prefix-misses-saved-index.md) | Under the prefix, cfgrib scans its file at each open. It has no script, which would need cfgrib |
+| fixed | [`gates-out-of-order-earn-too-much`](gates-out-of-order-earn-too-much.md) | Gates in another order fetched unused files, and kept the old trace |
+| open | [`trace-fetches-unused-large-files`](trace-fetches-unused-large-files.md) | A launch that reads a few of its trace's large files costs storage over five times its own operations |
+| fixed | [`only-chunk-slows-lone-rank`](only-chunk-slows-lone-rank.md) | A lone rank read sources a tenth slower from far storage |

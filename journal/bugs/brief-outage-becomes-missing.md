@@ -9,6 +9,7 @@ Case: `brief-outage-becomes-missing`. Group: `weak-proof`. Status: limit.
 
 **Why it is a limit.** The server itself says that the file does not exist, and its directory has its old stamps before and after. That is all that a true miss shows. Promise 4 forbids changing the answer later.
 
-Run again, the script left 64 files missing, and 48 at 57faf446. One more run, beside seven other scripts on a crowded machine, gave no verdict: its job exited 137, and the cause was not found.
+Run again, the script left 64 files missing, and 48 at 57faf446. Some runs gave no verdict, and exited 137: the outages had used up the three fetches of one lookup, and the rank was killed for that error.
+The message then blames the size of the caches, which is wrong. The rank now takes plain errors, and the script showed the bug in two runs of three.
 
 An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -12,3 +12,5 @@ Case: `clients-signal-delivered-twice`. Section: 7. Status: fixed.
 **Test.** `TestTheCommandGetsEachSignalOnce`, seen to fail without the fix.
 
 **Tried and wrong.** Having `run` become the command was rejected on paper: it could then not fail a job that the cache gave an error.
+
+**The script is out of date.** Now that the test centre tracks steps by cgroups, its tasks write no count, even with no cache. With `CENTRE=linuxproc` each got one signal, in one run at a7cbcbe9.

@@ -1,7 +1,7 @@
 # One bad host of three stopped the start, if it was the first
 Case: `clients2-one-seed-stops-start`. Section: 10. Status: fixed.
 
-**Found by** an independent tester (a model) of the clients, on the code of this round.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** With the first host firewalled, slow or killed, the other two "cannot fetch treecache from other hosts", and the job failed after 30 s.
 

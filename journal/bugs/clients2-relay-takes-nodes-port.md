@@ -1,7 +1,7 @@
 # The relay took a port that the host file gave a node
 Case: `clients2-relay-takes-nodes-port`. Section: 11. Status: fixed.
 
-**Found by** an independent tester (a model) of the clients, on the code of this round.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** `n1:12099` with `--port 12000` failed with "address already in use".
 

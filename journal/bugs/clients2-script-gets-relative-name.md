@@ -1,7 +1,7 @@
 # `srun ./run.sh` gave the script a relative `$0`
 Case: `clients2-script-gets-relative-name`. Section: 7. Status: fixed.
 
-**Found by** an independent tester (a model) of the clients, on the code of this round.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** A script that changed directory and then read a file from beside itself ran on with its defaults, and exited 0.
 

@@ -1,7 +1,7 @@
 # The launch chose a fast network that a slow seed had never tried
 Case: `clients2-untried-network-is-chosen`. Section: 10. Status: fixed.
 
-**Found by** an independent tester (a model) of the clients, on the code of this round.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** A seed whose second link was dead, and which logged in a second late, could find no root, and its rank did not start.
 

@@ -10,7 +10,7 @@ The same holds for any ordinary path that a rank builds for itself, and for what
 **Cause.** The script's `#!` line names the environment's Python by its ordinary path, and the kernel opens that on storage.
 
 **What is done.** A console script that is the rank's own command runs the snapshot's code. So does one that a rank starts by name: [a stand-in](../submit.md#commands-that-a-rank-starts) comes before it on `PATH`.
-The script of this case now starts its child by the full path, which still shows the bug. The launch is refused if packages have come or gone since the save, or if the command leads to the tree without the prefix. It always says that the ordinary path stays live. A job from `treecache submit` is told of such an install, and is not refused.
+The script of this case now starts its child by the full path, which still shows the bug. The launch is refused if packages have come or gone since the save, or if the command leads to the tree without the prefix. With `--snapshot`, it always says that the ordinary path stays live. A job from `treecache submit` is told of such an install, and is not refused.
 
 **Why the rest is a limit.** Only a mount changes where an absolute path leads, and that takes the [user namespace](userns.md) which this launch exists to avoid. The other ways were reasoned through, and not built:
 

@@ -18,3 +18,8 @@ Such a thread must now name a path, and have woken since.
 Side by side, each failed three runs of four, some of which also ran out of threads. So the queue is not shown to be the cause.
 The late errors all said "did not arrive in time". A deadline runs from an item's first waiter, so a new call fails at once if the root has yet to come to an item that was first wanted 25 s ago. That is not mended.
 CI does not run this scenario. What remains has the open row `overloaded-errors-outlast-outage`.
+
+**It is the product's fault, and needs no overload.** That row's script stalls slow storage for 27 s, and reads 150 files again 6 s later. All gave `EIO` at once, in two runs of two. With no reads during the stall, none failed.
+The scenario, run once more on four busy cores, failed with two calls that began 3 s after the outage and ended together 2 s later. That fits this cause.
+One way out is a new deadline for a caller who comes a second or more after the last one gave up. It was not built. On a starved node a retry can come that late, and its call would then [take 50 s](starved-node-passes-deadline.md).
+And it would save few jobs, since the item's first waiter has had an error already, which fails the job.

@@ -12,3 +12,5 @@ Case: `input-new-root-leaves-readers-behind`. Group: `input`. Status: open.
 **Runs.** Right 3 of 5. So it stays open. The machine was badly overloaded, and what failed was not traced. A lead: while a survey is late, the root goes by the last one, and a new root assumes that no node is behind.
 
 After [the changes for shuffled input](../unread-bytes.md), which do not aim at it, it was right 4 of 5, again on an overloaded machine.
+
+At a7cbcbe9 it was right 7 of 7, twice on four cores with 24 busy loops. It stays open, since no change is known to explain the earlier failures.

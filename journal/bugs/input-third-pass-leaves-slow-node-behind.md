@@ -17,3 +17,5 @@ After [the changes for shuffled input](../unread-bytes.md) it was right 4 of 10,
 Late copies take turns, but a patrol offers a full replica its own copies again, and each offer moved one to the back. So the newest came to be first. That code is older than those changes, and why they made it likelier is not known.
 
 A late copy now keeps its turn (`TestLateCopiesGiveWayInTheOrderOfTheirComingThoughTheyArePlacedAgain`). The script was then right 14 of 15. The other run failed in another way, on two fast nodes a third of the way through, at a load of about 350. That was not traced, so it stays open.
+
+At a7cbcbe9 it was right 8 of 8, three times on four cores with 4 or 24 busy loops. That failure did not recur, and is still not explained.

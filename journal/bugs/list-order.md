@@ -2,7 +2,7 @@
 
 Case: `list-order`. Section: 8. Status: fixed.
 
-**Found by** an independent tester (a model) of an earlier round.
+**Found by** an independent tester (a model).
 
 **How it showed.** First, nodes that unpacked a snapshot and nodes that did not listed it differently. What was left was a huge directory: tasks of an array that share out its names by their place would read some twice and others never.
 

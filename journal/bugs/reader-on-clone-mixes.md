@@ -22,4 +22,4 @@ That stat has a group of its own. In the trial (7cadaf84) it shared the root's, 
 | forced, and shared by the reads under way | 1,751 | not run |
 | **the same, but it waits 80 ms for more (kept)** | 1,482 | 1,273 |
 
-Not tried, to win that back: to give each reader long runs of one file, and to have a reader prove once that its mount shows a stamp that the launch has just made.
+[Runs of 16 chunks for each reader](../after-the-hold.md) won most of that back at 2,000 a second. Not tried: to have a reader prove once that its mount shows a stamp that the launch has just made.

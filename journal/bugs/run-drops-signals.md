@@ -1,7 +1,7 @@
 # `run` dropped ALRM, URG and XCPU, and died of RTMIN
 Case: none. Section: 7. Status: fixed.
 
-**Found by** an independent tester (a model) of an earlier round.
+**Found by** an independent tester (a model).
 
 **How it showed.** Only six signals were passed on, and SIGRTMIN to the job killed `run`.
 

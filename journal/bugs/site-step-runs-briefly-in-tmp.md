@@ -43,7 +43,7 @@ A centre with no containers can stop both by the packaged `TaskProlog`. A SPANK 
 `sbatch --wait` and `srun` then exited 1 before any task ran (one run each, on Slurm 22.05).
 It was not built: it needs Slurm's Lua plugin, a centre has only one such file, and the trial also refuses jobs on shared nodes, which can enter that directory.
 
-**A third reader** (a model) tried more on Slurm 24.11, one run each unless it says otherwise. The issue's rule is to build no Slurm plugin.
+**A third reader** (a model) tried more on Slurm 24.11, one run each unless it says otherwise. A Slurm plugin was ruled out.
 
 | attempt | result |
 |---|---|
@@ -55,7 +55,7 @@ It was not built: it needs Slurm's Lua plugin, a centre has only one such file, 
 | a script named `srun`, first on `PATH`, with the filter's test | Exact on a job's node, and no task runs. `/usr/bin/srun` passes it by, and every step of every job would go through it. |
 | from the prolog, as the user: set `Requeue=1`, `scontrol requeue`, then set `StdIn` to a file that cannot be opened, and `StartTime=now+3` | **The script never runs, the job is FAILED, and `sbatch --wait` exits 1** after 10 s, also with `--no-requeue`. The node stays idle. |
 
-**The last round** (a model) ran each of these once on 22.05 and once on 24.11. The scripts had three nodes, and the steps two.
+**A fourth reader** (a model) ran each of these once on 22.05 and once on 24.11. The scripts had three nodes, and the steps two.
 
 | attempt | result |
 |---|---|

@@ -6,7 +6,7 @@ Case: `stale-software-no-warning`. Group: `tools`. Status: fixed.
 **Cause.** The header names only 8 directories of packages, though it has fingerprints of up to 399.
 
 **Fix.** If some have no name, the launch lists the parents of the named ones, and tries each path that differs in one name against the fingerprints.
-Old snapshots gain this too. [An environment at an unlike path](lone-environment-no-warning.md) is still missed.
+Old snapshots gain this too. [Environments at unlike paths](lone-environment-no-warning.md) can still be missed.
 
 **Test.** `TestAnInstallIsSeenInAnEnvironmentBesideThoseThatTheHeaderNames`, seen to fail without the fix. The case was right 5 of 5.
 

@@ -15,7 +15,7 @@ That ended the call. But a process that is not dumpable shows no count, so [one 
 To kill only where the count shows, as under Yama, would still take a program that handles `SIGBUS` for one that populates.
 
 **Fix.** After 8 failed reads, and each time that the count has doubled, a hidden thread is sent `SIGSTOP`. A reader stops as its call returns, and gets `SIGCONT` after a second with no request.
-A thread that has 8 more failures meanwhile has not left the kernel, and is killed (`mount/fuse/stoptest.go`). A first form stopped it for a fixed second, which would never catch a thread on a starved node.
+A thread that has 8 more failures meanwhile has not left the kernel, and is killed (`mount/guard/stoptest.go`). A first form stopped it for a fixed second, which would never catch a thread on a starved node.
 
 **Test.** `TestThePopulatingCallsOfProcessesThatProcHidesEnd`. The case was right in 5 of 5 runs.
 

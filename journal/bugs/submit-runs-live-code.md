@@ -20,8 +20,8 @@ By its code, a step after `treecache start` also missed a working directory that
 
 **Cost.** A program that is no interpreter is refused a relative `.py` or `.sh` argument in frozen code, even if that is only its configuration. The message gives the path to type.
 
-Each further program on one `srun` line is checked in the same way, but [against the first one's working directory](later-program-runs-live-code.md).
+Each further program on one `srun` line is checked in the same way, [against its own working directory](later-program-runs-live-code.md).
 
-**Not changed.** A launch cannot know that a console script adds the working directory to `sys.path`.
+**Not changed.** A launch cannot know that a console script [adds the working directory to `sys.path`](program-adds-working-directory.md).
 
 **Test.** `TestEveryWayToFrozenCodeIsServedOrRefused`.

@@ -11,4 +11,4 @@ Case: `tools-report-forgets-storage-load`. Group: `tools`. Status: fixed.
 
 **Test.** `TestTheLoadOnStorageOutlivesACacheProcess`. The case is right 5 of 5.
 
-**Cost.** Those nodes wake four times a second. A killed process's last 250 ms go uncounted.
+**Cost.** A killed process's last 250 ms go uncounted, and so may its fetches under way. Those nodes at first [woke four times a second](stress-idle-guard-wakes.md).

@@ -12,4 +12,4 @@ Case: `truth-rebuilt-tree-kills-next-job`. Group: `stale-names`. Status: fixed.
 **Test.** `TestNamesThatAnNFSClientRemembersAreNotTakenForStorage`, on real NFS. Without the fixes it fails at its first step. The case was right in 5 of 5 runs.
 
 **The script is out of date.** It now reports the bug, but its log shows that no rank runs. Its user has two groups and its rank is a shell script, so `--snapshot` is refused without `--in-place`.
-The script takes any failure for the bug. It has not been run with that flag added, and the test above still covers the fix.
+The script takes any failure for the bug. With that flag added it was right, in one run at a7cbcbe9. The test above still covers the fix.

@@ -1,5 +1,5 @@
 # The `--overlap` that `treecache run` adds takes GPUs away from the ranks
-Case: `user-added-overlap-loses-gpus`. Group: `past-the-cache`. Status: fixed.
+Case: `user-added-overlap-loses-gpus`. Group: `past-the-cache`. Status: refused.
 
 **Found by** an independent tester (a model).
 

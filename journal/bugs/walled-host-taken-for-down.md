@@ -19,9 +19,11 @@ A firewall that lets in only `ssh` would do the same.
 | 257 | 5 s | 95 s | 22 s, and 10 s |
 | 2,000 | 5 s | 635 s | 82 s, and 10 s |
 
-That cost has the open row `down-hosts-delay-end`. A run on a running cache [tries only 32 shells](run-outwaits-down-hosts.md), where it tried 256. So among more silent hosts, only `stop` or the outer `run` is sure to find such a one.
+That cost has the open row `down-hosts-delay-end`, whose script runs that simulation. A run on a running cache [tries only 32 shells](run-outwaits-down-hosts.md), where it tried 256. So among more silent hosts, only `stop` or the outer `run` is sure to find such a one.
 
 **Test.** `TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt`, and on real hosts `TestAHostThatIsUpWithoutItsCacheFailsAScriptThoughItsChosenNetworkIsDown`.
 
 **Tried and wrong.** Reasoned through, and not built: shells only with `--interface` would leave the firewall, and to stop after one round in which all were down would miss a host behind a dead rack.
 More shells at a time would take the launcher past 200 descriptors.
+A shorter wait for each shell would take a slow login for a host that is down. One Slurm step on all silent hosts is aborted if any of them is dead.
+To have the hosts that are up start the shells would need no guess. But it is a new request between agents, and helps only where hosts can reach each other by `ssh` or `srun`.

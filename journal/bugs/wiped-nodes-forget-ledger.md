@@ -16,3 +16,4 @@ Case: `wiped-nodes-forget-ledger`. Status: fixed.
 **Cost.** Such a job leaves one symlink in that directory.
 
 **What is left.** If the home is not shared either, or cannot be written, nothing that the nodes can write outlives the wipe. Their second start is then the same as a first in every byte that they can read.
+The case's rig now gives its user no home, so it shows just that, at 57faf446 too. With a shared home, storage served the file once, in one run at a7cbcbe9.

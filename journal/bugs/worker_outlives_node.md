@@ -2,7 +2,7 @@
 
 Case: `worker_outlives_node all`. Section: 12. Status: fixed.
 
-**Found by** an independent tester (a model) of an earlier round.
+**Found by** an independent tester (a model).
 
 **How it showed.** The rank was killed, with status 137. Its worker, in a session of its own, then imported the next copy on its path. The job does fail.
 

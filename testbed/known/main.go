@@ -24,8 +24,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// limit is well above what the slowest script takes.
-const limit = 5 * time.Minute
+// limit only guards against hangs. The slowest scripts take two minutes, and give up after seven.
+const limit = 8 * time.Minute
 
 // rigs gives, by a script's ending, the program that runs it. Others run by themselves.
 var rigs = map[string]string{".py": "rig/machines", ".job": "rig/slurm-job", ".centre": "rig/centre"}
@@ -92,7 +92,7 @@ func openBugs(dir string) (bugs []bug, err error) {
 	return bugs, err
 }
 
-// play runs b's script on the programs in that directory, and prints its verdict and last line.
+// play runs b's script on the programs in that directory, and prints its verdict, time and last line.
 func (b bug) play(programs string) error {
 	output, err := os.CreateTemp(programs, "log") // a pipe would be held open by what the script leaves running
 	if err != nil {
@@ -105,7 +105,7 @@ func (b bug) play(programs string) error {
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0", "BIN="+programs, "TREECACHE="+programs+"/treecache")
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	verdict := "did not show"
+	verdict, began := "did not show", time.Now()
 	if err := cmd.Run(); cmd.ProcessState.ExitCode() == 1 {
 		verdict = "shows"
 	} else if err != nil {
@@ -113,6 +113,6 @@ func (b bug) play(programs string) error {
 	}
 	printed, err := os.ReadFile(output.Name())
 	text := strings.TrimSpace(string(printed))
-	fmt.Printf("%-12s %s: %s\n", verdict, b.name, text[strings.LastIndexByte(text, '\n')+1:])
+	fmt.Printf("%-12s %3.0f s  %s: %s\n", verdict, time.Since(began).Seconds(), b.name, text[strings.LastIndexByte(text, '\n')+1:])
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/topology"
 )
@@ -132,16 +133,22 @@ func TestSlowStorageDoesNotShakeTheTrees(t *testing.T) {
 	require.Less(t, w.ledgerBytes, w.readBytes/2, "though each grant has a round to itself")
 }
 
+// A read's error names the lost root only if the last word of it is fresh.
 func TestRanksAreToldThatThereIsNoRoot(t *testing.T) {
 	t.Parallel()
-	w := start(t, setup{nodes: 64})
-	for _, n := range w.all[:32] {
-		n.kill()
+	for _, nodes := range []int{2, 64} {
+		w := start(t, setup{nodes: nodes})
+		for _, n := range w.all[:nodes/2] {
+			n.kill()
+		}
+		r := w.all[nodes-1].read(w.files("f", 1, kB), readPattern{})
+		require.Equal(t, deadline, w.finish())
+		require.Len(t, w.errors, 1)
+		require.NotEmpty(t, r.told)
+		for i, next := range append(r.told[1:], w.now) {
+			require.Less(t, next-r.told[i], protocol.StrandedLasts)
+		}
 	}
-	r := w.all[63].read(w.files("f", 1, kB), readPattern{})
-	w.finish()
-	require.Len(t, w.errors, 1)
-	require.Positive(t, r.told)
 }
 
 func TestStatusHasEveryNodeThatIsWell(t *testing.T) {

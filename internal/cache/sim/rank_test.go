@@ -37,8 +37,8 @@ type rank struct {
 	ended     bool
 	since     time.Duration
 	wants     ordered.Map[item.ID, *protocol.Want]
-	// told counts the times that it has heard that there is no root.
-	told int
+	// told has the times at which it has heard that there is no root.
+	told []time.Duration
 	// then, if set, is called when it has read all.
 	then func()
 	// more, if set, is asked for further items first.
@@ -194,7 +194,7 @@ func (r *rank) hear(op link.Op, body []byte) {
 	var err error
 	switch op {
 	case protocol.OpStranded:
-		r.told++
+		r.told = append(r.told, r.now)
 		return
 	case protocol.OpFail:
 		fail, err = protocol.ReadFail(body)

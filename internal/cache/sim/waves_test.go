@@ -114,3 +114,26 @@ func TestWavesDoNotSlowRanksThatLoadInStep(t *testing.T) {
 		require.Less(t, took, least+300*time.Millisecond)
 	}
 }
+
+func TestAWaveThatFreezesIsNotTakenToBeInStep(t *testing.T) {
+	t.Parallel()
+	if *whole {
+		t.Skip("a new root needs every node to have a log of its own")
+	}
+	for name, frozen := range map[string]int{"the first wave": 1, "and the nodes after it": 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := ensemble{own: 1}.start(t)
+			for len(w.all[0].ranks) < 2 { // until it has more than the one that awaits the start
+				w.step()
+			}
+			for _, n := range w.all[:frozen] {
+				n.abandon()
+				n.pause()
+				w.after(time.Minute, n.resume)
+			}
+			w.finish()
+			require.Empty(t, w.errors)
+		})
+	}
+}

@@ -119,7 +119,7 @@ func (d *Desk) checkUpTo(wanted uint64) {
 		d.checkBegan = time.Now()
 		var due []string
 		d.Note(func(j *verdict.Job) {
-			due = namesWhere(*j, func(h verdict.Host) bool { return h.Presence == control.Unknown })
+			due = namesWhere(*j, func(h verdict.Host) bool { return h.Presence == control.Unknown || h.Presence == control.Untried })
 		})
 		number := d.barrier(due, answerTime)
 		if !d.closing.Load() {
@@ -158,11 +158,11 @@ func (d *Desk) askAfresh(silent []string, o control.Orders) {
 		}
 	}
 	for batch := range slices.Chunk(append(unsettled, missed...), mostShells) {
-		var shells sync.WaitGroup
-		for _, name := range batch {
-			shells.Go(func() { d.found(name, d.launch.AskByShell(name, o), o) })
+		for i, shown := range d.askByShells(batch, o, mindsGaps) {
+			if shown != control.Untried || slices.Contains(unsettled, batch[i]) { // or else what other hosts have found stands
+				d.found(batch[i], shown, o)
+			}
 		}
-		shells.Wait()
 		if o.End == "" { // runs cannot wait for more
 			return
 		}
@@ -172,6 +172,29 @@ func (d *Desk) askAfresh(silent []string, o control.Orders) {
 			return
 		}
 	}
+}
+
+// askByShells gives o to all of hosts at once, and returns what each has shown.
+//
+// A shell is silent if its host is down, but also if srun or ssh itself has failed.
+// So with mindsGaps, silence counts only if some shell answers meanwhile, if need be on a host that is known to be up.
+func (d *Desk) askByShells(hosts []string, o control.Orders, mindsGaps bool) []control.Presence {
+	var shells sync.WaitGroup
+	shown, isBelieved := make([]control.Presence, len(hosts)), !mindsGaps
+	if mindsGaps {
+		shells.Go(func() { isBelieved = d.launch.ShellsWork(namesWhere(d.jobAt(o.Barrier), isPresent)) })
+	}
+	for i, name := range hosts {
+		shells.Go(func() { shown[i] = d.launch.AskByShell(name, o) })
+	}
+	shells.Wait()
+	isBelieved = isBelieved || slices.Contains(shown, control.Gone) || slices.Contains(shown, control.Stalled)
+	for i := range shown {
+		if shown[i] == control.Down && !isBelieved {
+			shown[i] = control.Untried
+		}
+	}
+	return shown
 }
 
 func (d *Desk) placesOf(hosts []string) (places []int) {

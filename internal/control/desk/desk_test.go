@@ -31,6 +31,8 @@ type fakeJob struct {
 	noRoute bool
 	// walled, if not 0, is the place of a host that only a shell can reach.
 	walled int
+	// noShells says that the launcher's ssh fails, for any host.
+	noShells bool
 	// mayRunOn is what RanOtherSteps was given.
 	mayRunOn []string
 
@@ -120,6 +122,8 @@ func (f *fakeJob) heard() control.Orders {
 func (*fakeJob) Attached(hosts []string) []string { return hosts }
 func (*fakeJob) HadAgent(string) bool             { return true }
 
+func (f *fakeJob) ShellsWork(up []string) bool { return !f.noShells && len(up) > 0 }
+
 func (f *fakeJob) RanOtherSteps(up []string) bool {
 	f.mayRunOn = up
 	return false
@@ -134,6 +138,9 @@ func (f *fakeJob) AskByShell(host string, o control.Orders) control.Presence {
 	}
 	count(1)
 	defer count(-1)
+	if f.noShells {
+		return control.Down
+	}
 	place := f.places[host]
 	shows, _ := f.shows(place)
 	switch shows {
@@ -249,6 +256,41 @@ func TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt(t *testing.T) {
 			assert.ErrorContains(t, f.stop(), "n95 was up without its cache", "%d are down", down)
 		})
 	}
+}
+
+func TestASilentShellCountsOnlyWhileAnotherAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		shows              control.Presence
+		wraps, late, fails bool
+	}{
+		"its port refuses":          {shows: control.Gone, fails: true},
+		"all ranks are wrapped":     {shows: control.Gone, wraps: true},
+		"no host can reach it":      {shows: control.Down},
+		"it is paused":              {shows: control.Stalled},
+		"it is paused as it starts": {shows: control.Stalled, late: true, fails: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startJob(t, 3, c.wraps)
+			f.NoteHost("n2", func(h *verdict.Host) { h.Late = c.late })
+			f.noShells = true
+			f.silence(2, c.shows)
+			assert.Equal(t, c.fails, f.stop() != nil, name)
+		})
+	}
+}
+
+func TestAHostThatNoShellCouldAskIsAskedAgainForTheNextRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startJob(t, 3, false)
+		f.silence(2, control.Gone)
+		f.noShells = true
+		f.checkUpTo(1)
+		assert.Contains(t, f.heard().Gap, "n2 may have been up without its cache")
+		f.silence(2, control.Down)
+		f.checkUpTo(2)
+		assert.Empty(t, f.heard().Gap)
+		assert.NoError(t, f.stop())
+	})
 }
 
 func TestARunHasItsVerdictInTimeHoweverManyHostsAreDown(t *testing.T) {

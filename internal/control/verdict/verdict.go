@@ -104,6 +104,8 @@ func (j Job) gap(lateCounts bool) string {
 			return h.Name + " was up without its cache"
 		case late && (h.Ready || h.Presence == control.Present):
 			return h.Name + " joined the cache late"
+		case h.Presence == control.Untried:
+			return h.Name + " may have been up without its cache (no shell could be started to ask it)"
 		}
 	}
 	return ""

@@ -147,7 +147,7 @@ func TestARunAnswersForItsOwnRanksAndUnlessItWrapsThemForEveryHost(t *testing.T)
 func TestNoJobExitsZeroAfterAnErrorOrWithRanksUnaccountedFor(t *testing.T) {
 	for bits := range 1 << 12 {
 		bit := func(n int) bool { return bits>>n&1 == 1 }
-		for presence := control.Unknown; presence <= control.Gone; presence++ {
+		for presence := control.Unknown; presence <= control.Untried; presence++ {
 			state := control.State{Used: bit(0), HadRanks: bit(1), Occupied: bit(2), MountLost: bit(3)}
 			j := jobWith(Host{State: state, Presence: presence, WasBare: bit(4), Late: bit(5), Ready: bit(6)}, bit(7))
 			j.OtherSteps, j.OnSite, j.Covers, j.EndsNow = bit(8), bit(9), bit(10), bit(11)

@@ -124,7 +124,7 @@ func (s *Store) find(id ID, p []byte, beforeWait func()) finding {
 	if err != nil {
 		return finding{}
 	}
-	had, locked := s.claim(region{File: file}, func() bool {
+	had, locked := s.claim(file, func() bool {
 		sum := make([]byte, sumSize)
 		n, _ := unix.Preadv(int(file.Fd()), [][]byte{p, sum}, 0)
 		return n == len(p)+sumSize && bytes.Equal(sum, id.sum(p))

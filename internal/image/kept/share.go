@@ -54,30 +54,25 @@ func (s *Store) receive(from <-chan bool) (value, inTime bool) {
 	return value, inTime
 }
 
-// A region is bytes of a file. One of no length goes on for ever.
-type region struct {
-	*os.File
-	start, length int64
+// setLock locks or unlocks all of a file.
+func setLock(file *os.File, kind int16) error {
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind})
 }
 
-func (r region) setLock(kind int16) error {
-	return unix.FcntlFlock(r.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: r.start, Len: r.length})
-}
-
-// claim returns once read succeeds, or r is locked and it still fails. It polls, since a thread that waits for a lock cannot be called back.
-func (s *Store) claim(r region, read func() bool, beforeWait func()) (had, locked bool) {
+// claim returns once read succeeds, or file is locked and it still fails. It polls, since a thread that waits for a lock cannot be called back.
+func (s *Store) claim(file *os.File, read func() bool, beforeWait func()) (had, locked bool) {
 	const firstPause, longestPause = 100 * time.Microsecond, 2 * time.Millisecond
 	if read() {
 		return true, false
 	}
-	err, began := r.setLock(unix.F_WRLCK), time.Now()
+	err, began := setLock(file, unix.F_WRLCK), time.Now()
 	for pause := firstPause; errors.Is(err, unix.EAGAIN) && time.Since(began) < 2*s.patience; pause = min(2*pause, longestPause) {
 		beforeWait()
 		time.Sleep(pause)
-		err = r.setLock(unix.F_WRLCK)
+		err = setLock(file, unix.F_WRLCK)
 	}
 	if err == nil && read() {
-		_ = r.setLock(unix.F_UNLCK) // or else others run out of patience
+		_ = setLock(file, unix.F_UNLCK) // or else others run out of patience
 		return true, false
 	}
 	return false, err == nil

@@ -49,11 +49,16 @@ func Diff(ctx context.Context, snapshot *image.File, storage Storage, progress *
 		return nil, nil, err
 	}
 	d.pair(top)
-	for diff, err := range each(ctx, d.paired, func(n *node) (Difference, error) { return d.compare(ctx, n) }) {
+	compare := func(n *node) (Difference, error) {
+		if !n.Entry.IsDir() {
+			defer progress.Checked.Add(1)
+		}
+		return d.compare(ctx, n)
+	}
+	for diff, err := range each(ctx, d.paired, compare) {
 		if err != nil {
 			return nil, nil, err
 		}
-		progress.Checked.Add(1)
 		if diff.What != nil {
 			d.found = append(d.found, diff)
 		}

@@ -17,12 +17,13 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// mostShallowest bounds the directories of packages that every launch lists.
-const mostShallowest = 8
+// The header names the first fewShallowest directories of packages, and then only those that a launch would not find beside one of them.
+const fewShallowest = 8
 
 // marksOf completes marks with what the nodes of a tree show.
 func marksOf(nodes []*node, marks format.Marks) format.Marks {
 	marks.DataFiles = dataFiles(nodes)
+	var named []string
 	for _, n := range nodes {
 		if marks.Newest.Before(n.Entry.Ctime) {
 			marks.Newest = n.Entry.Ctime
@@ -34,15 +35,29 @@ func marksOf(nodes []*node, marks format.Marks) format.Marks {
 		for _, child := range n.children {
 			names = append(names, child.listed)
 		}
-		if more := marks.Packages + image.Fingerprint(n.path(), names); len(more) <= format.MaxPackages {
-			marks.Packages = more
+		more := marks.Packages + image.Fingerprint(n.path(), names)
+		if len(more) > format.MaxPackages {
+			continue
 		}
-		if below, _ := filepath.Rel(nodes[0].path(), n.path()); n.parent != nil && strings.Count(marks.Shallowest, "\x00") < mostShallowest &&
-			len(marks.Shallowest)+len(below) < format.MaxShallowest {
-			marks.Shallowest += below + "\x00"
+		marks.Packages = more
+		below, _ := filepath.Rel(nodes[0].path(), n.path())
+		isFound := len(named) >= fewShallowest && slices.ContainsFunc(named, func(other string) bool { return differInOneName(below, other) })
+		if n.parent != nil && !isFound && len(marks.Shallowest)+len(below) < format.MaxShallowest {
+			marks.Shallowest, named = marks.Shallowest+below+"\x00", append(named, below)
 		}
 	}
 	return marks
+}
+
+// differInOneName is how image.Info.Installed finds the directories that the header does not name.
+func differInOneName(a, b string) bool {
+	differences := 0
+	return slices.EqualFunc(strings.Split(a, "/"), strings.Split(b, "/"), func(x, y string) bool {
+		if x != y {
+			differences++
+		}
+		return differences <= 1
+	})
 }
 
 // layoutSum returns the mark of a layout that begins with hot.

@@ -41,7 +41,7 @@ const MaxCalls = window
 
 // Progress counts a save's work. It may be read while the save runs.
 type Progress struct {
-	// Found, Checked and Done count the names that are not directories. Those that the previous snapshot has are checked first.
+	// Found, Checked and Done count the names that are not directories, in the latest tree. Those that the previous snapshot has are checked first.
 	Found, Checked, Done atomic.Int64
 	// Read and Reused count content from the tree, and from the previous snapshot.
 	Read, Reused atomic.Int64

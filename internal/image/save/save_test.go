@@ -302,6 +302,17 @@ func TestHarmfulOrImpossibleRequestsAreRefused(t *testing.T) {
 	assert.Equal(t, "chapter 1", string(thesis))
 }
 
+// `treecache submit` counts a comparison and the saves that follow in one Progress.
+func TestProgressCountsEachFileOnceAndOnlyInTheLatestPass(t *testing.T) {
+	s := newSite(t, map[string][]byte{"a/one": {1}, "b/two": {2}})
+	f, p := s.save()
+	counts := func() []int64 { return []int64{p.Found.Load(), p.Checked.Load(), p.Done.Load()} }
+	assert.Equal(t, []int64{2, 0, 2}, counts())
+	_, _, err := Diff(t.Context(), f, unlimited, p)
+	require.NoError(t, err)
+	assert.Equal(t, []int64{2, 2, 0}, counts())
+}
+
 func TestDiffNamesEachChange(t *testing.T) {
 	files := map[string][]byte{}
 	for _, name := range []string{"same", "linked", "sly", "grown", "closed", "gone/deep", "retyped"} {

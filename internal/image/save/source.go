@@ -183,6 +183,9 @@ func scanAtRest(ctx context.Context, start func() *source) (*source, *node, erro
 
 // scan lists the tree. Only its directories are sure to have their entries.
 func (s *source) scan(ctx context.Context) (*node, error) {
+	s.progress.Found.Store(0)
+	s.progress.Checked.Store(0)
+	s.progress.Done.Store(0)
 	entry, err := s.pin(ctx, s.dir)
 	if err != nil {
 		return nil, err

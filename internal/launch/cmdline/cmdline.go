@@ -36,12 +36,20 @@ type Line struct {
 	// WorkDir is where the first program starts, or "". It is the end of the word at workDirAt.
 	WorkDir   string
 	workDirAt int
+	// components are the parts of the line between its colons.
+	components []component
 	// mostNodes is the least of the first program's counts of nodes and ranks, or 0.
 	mostNodes int
 	// RelativeFiles says that srun or flux is given files which its nodes may seek from there, before any wrapper runs.
 	RelativeFiles bool
 	// files has each of those by the index of the word that it ends.
 	files map[int]string
+}
+
+// A component has the directory that its own options name, or "", and the index of its program in Programs.
+type component struct {
+	workDir string
+	program int
 }
 
 // Parse reads a launcher's line, which may follow a command such as env or timeout. It never guesses: an unknown
@@ -68,11 +76,13 @@ func Parse(command []string) (Line, error) {
 	}
 	l.optionsAt = at + 1
 	var programs []int
+	ownDir := ""
 	for at++; at < len(command); at++ {
-		if l.Srun && command[at] == ":" { // this component runs the next one's program
-			continue
-		}
 		if !strings.HasPrefix(command[at], "-") {
+			l.components, ownDir = append(l.components, component{ownDir, len(programs)}), ""
+			if l.Srun && command[at] == ":" { // this component runs the next one's program
+				continue
+			}
 			programs = append(programs, at)
 			colon := slices.Index(command[at:], ":") // which starts another program, with options of its own
 			if l.Flux || colon <= 0 || at+colon == len(command)-1 {
@@ -87,21 +97,33 @@ func Parse(command []string) (Line, error) {
 			} else if !ok {
 				return l, fmt.Errorf("the program cannot be found or wrapped after the option %q", command[at])
 			}
-			if at += o.values; at < len(command) && len(programs) == 0 {
-				l.note(o, at)
+			if at += o.values; at >= len(command) {
+				break
+			}
+			value := o.joined
+			if o.values > 0 {
+				value = command[at]
+			}
+			if slices.Contains(workDirOptions, o.name) {
+				ownDir = value
+			}
+			if len(programs) == 0 {
+				l.note(o.name, value, at)
 			}
 		}
 	}
 	return l, ErrNoProgram
 }
 
-// note records what o, whose last word is at that index, means for the launch.
-func (l *Line) note(o option, at int) {
-	value := o.joined
-	if o.values > 0 {
-		value = l.words[at]
+// workDirOptions name the directory in which a program starts.
+var workDirOptions = []string{"chdir", "cwd", "wd", "wdir"}
+
+// note records what an option, whose last word is at that index, means for the launch.
+func (l *Line) note(name, value string, at int) {
+	if slices.Contains(workDirOptions, name) {
+		l.WorkDir, l.workDirAt = value, at
 	}
-	switch o.name {
+	switch name {
 	case "input", "output", "error", "task-prolog", "task-epilog":
 		if (l.Srun || l.Flux) && IsRelativeFile(value) {
 			l.RelativeFiles, l.files[at] = true, value
@@ -114,9 +136,29 @@ func (l *Line) note(o option, at int) {
 		l.Detaches = l.Srun
 	case "wait", "watch":
 		l.Detaches = l.Detaches && !l.Flux
-	case "chdir", "cwd", "wd", "wdir":
-		l.WorkDir, l.workDirAt = value, at
 	}
+}
+
+// WorkDirs returns the directories in which the program that has the word at that index may start, with "" for the launcher's own.
+// Launchers differ on whether a component that names none inherits an earlier one's, so both count.
+func (l Line) WorkDirs(at int) (dirs []string) {
+	program, _ := slices.BinarySearch(l.Programs, at+1)
+	if program == 0 {
+		return []string{l.WorkDir}
+	}
+	inherited := []string{""}
+	for _, c := range l.components {
+		switch {
+		case c.program != program-1:
+		case c.workDir != "":
+			dirs = append(dirs, c.workDir)
+		default:
+			dirs = append(dirs, inherited...)
+		}
+		inherited = append(inherited, c.workDir)
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
 }
 
 // IsRelativeFile reports whether srun takes a value of --input or the like for a relative path.

@@ -1,6 +1,7 @@
 package cmdline
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,6 +93,24 @@ func TestOnlyTheWorkingDirectoryIsChanged(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, "/old", l.WorkDir, want)
 		assert.Equal(t, want, strings.Join(l.In("NEW"), " "))
+	}
+}
+
+func TestAProgramMayStartWhereItsComponentSaysOrElseWhereverAnEarlierOneDoes(t *testing.T) {
+	for line, want := range map[string][]string{
+		"srun X":                                    {""},
+		"srun -D /a X : -D /b b":                    {"/a"},
+		"srun -D /a a : --chdir=/b X":               {"/b"},
+		"srun -D /a a : b -D /b : X":                {"", "/a"},
+		"srun -n1 : -D /b X":                        {"", "/b"},
+		"srun -D /a : -D /b X : -D /c c":            {"/a", "/b"},
+		"mpirun -wdir /a -n 1 a : -n 1 python -m X": {"", "/a"},
+		"mpirun a : -wdir /b X":                     {"/b"},
+		"farm X":                                    {""},
+	} {
+		words := strings.Fields(line)
+		l, _ := Parse(words)
+		assert.Equal(t, want, l.WorkDirs(slices.Index(words, "X")), line)
 	}
 }
 

@@ -43,16 +43,7 @@ const fluxBareLetters, fluxValuedLetters = "hluvx", "BNScgnoqt"
 
 func fluxOption(word, next string) (o option, ok bool) {
 	if long, isLong := strings.CutPrefix(word, "--"); isLong {
-		name, value, joined := strings.Cut(long, "=")
-		o, ok = option{name: name, joined: value}, true
-		switch {
-		case joined || slices.Contains(fluxBare, name):
-		case slices.Contains(fluxValued, name):
-			o.values = 1
-		default:
-			o.values, ok = unknownValues(next)
-		}
-		return o, ok
+		return longOption(long, next, func(name string) string { return name }, fluxBare, fluxValued)
 	}
 	rest := strings.TrimLeft(word[1:], fluxBareLetters)
 	if len(rest) == 1 {

@@ -84,16 +84,7 @@ func srunOption(word, next string) (option, bool) {
 // readSrunOption gives false only if the option's values cannot be told.
 func readSrunOption(word, next string) (o option, ok bool) {
 	if long, isLong := strings.CutPrefix(word, "--"); isLong {
-		name, value, joined := strings.Cut(long, "=")
-		o, ok = option{name: srunName(name), joined: value}, true
-		switch {
-		case joined || slices.Contains(srunBare, o.name):
-		case slices.Contains(srunValued, o.name):
-			o.values = 1
-		default:
-			o.values, ok = unknownValues(next)
-		}
-		return o, ok
+		return longOption(long, next, srunName, srunBare, srunValued)
 	}
 	rest := strings.TrimLeft(word[1:], srunBareLetters)
 	if rest == "" || strings.Contains(srunOptionalLetters, rest[:1]) {
@@ -104,6 +95,20 @@ func readSrunOption(word, next string) (o option, ok bool) {
 	}
 	o.name = srunLetters[rest[0]]
 	return o, strings.Contains(srunValuedLetters, rest[:1])
+}
+
+// longOption reads the word after "--". A launcher's options, by their full names, are bare or take one value.
+func longOption(word, next string, fullName func(string) string, bare, valued []string) (o option, ok bool) {
+	name, value, joined := strings.Cut(word, "=")
+	o, ok = option{name: fullName(name), joined: value}, true
+	switch {
+	case joined || slices.Contains(bare, o.name):
+	case slices.Contains(valued, o.name):
+		o.values = 1
+	default:
+		o.values, ok = unknownValues(next)
+	}
+	return o, ok
 }
 
 // The options of Open MPI, Hydra (MPICH, Intel MPI) and PALS, by their number of

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"strconv"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // An Allocation is the machines that a job has, and the way to reach them.
@@ -63,7 +63,7 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 // times. The shell of `srun --pty` is no rank, though its step may have more tasks.
 func IsOneOfManyRanks() bool {
 	sizes := []string{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "PALS_LOCAL_SIZE", "FLUX_JOB_SIZE"}
-	if script, ok := proc.JobScript(); ok && slices.Equal(rankSettings(job.EnvironOf(int(script))), rankSettings(os.Environ())) {
+	if script, ok := proc.JobScript(); ok && slices.Equal(rankSettings(procfs.EnvironOf(int(script))), rankSettings(os.Environ())) {
 		return false // the job has them from a rank that submitted it
 	}
 	return os.Getenv("SLURM_PTY_PORT") == "" && slices.ContainsFunc(sizes, func(name string) bool {

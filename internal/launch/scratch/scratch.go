@@ -23,6 +23,7 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/sys/mounttable"
 	"kestrel.example/treecache/internal/sys/owned"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -110,7 +111,7 @@ func sessionOf(pid int) string {
 
 func isKept(dir string) bool {
 	session, err := os.Readlink(filepath.Join(dir, sessionLink))
-	return err == nil && slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool { return sessionOf(pid) == session })
+	return err == nil && slices.ContainsFunc(procfs.Others(), func(pid int) bool { return sessionOf(pid) == session })
 }
 
 // Remove unmounts what is below the directory, deletes it, and ends the claim, if there is one.

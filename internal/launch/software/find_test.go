@@ -18,9 +18,9 @@ import (
 // A layout is a job on storage. In each field @ is the top of that storage, and @/sw is a mount point.
 type layout struct {
 	// A file is NAME, NAME=TEXT, NAME->TARGET, or NAME=elf:RPATH.
-	files, environ, command   string
-	named, insisted, excluded string
-	steps, prefixOnly         bool
+	files, environ, command      string
+	named, insisted, excluded    string
+	steps, prefixOnly, onlyNamed bool
 	// saved are directories that have snapshots, and input those of --path.
 	saved, input string
 	// The rest is what Find must make of it.
@@ -211,9 +211,11 @@ func TestASavedTreeGainsThePrefixByEachNameThatRanksAreGiven(t *testing.T) {
 func TestAProjectsDirectoryThatHasAPackagesNameIsPinned(t *testing.T) {
 	c := layout{files: conda + project + site + "wandb/__init__.py work/wandb/log", environ: active, command: "python t.py", named: "@/work"}
 	top := c.install(t)
-	spec, _ := c.find(t, top)
-	assert.Contains(t, spec.Pins, top+"/work/wandb")
-	assert.NotContains(t, spec.Pins, top+"/work/figures")
+	for _, c.onlyNamed = range []bool{false, true} { // an array's task leaves its environment on storage
+		spec, _ := c.find(t, top)
+		assert.Contains(t, spec.Pins, top+"/work/wandb", "only what is named: %v", c.onlyNamed)
+		assert.NotContains(t, spec.Pins, top+"/work/figures")
+	}
 }
 
 func TestAnExclusionThatCannotTakeEffectIsRefused(t *testing.T) {
@@ -300,6 +302,7 @@ func (c layout) find(t *testing.T, top string) (*job.Spec, Found) {
 	require.NoError(t, err)
 	return spec, Find(spec, Search{
 		Files: files, Command: words(top, c.command), Environ: words(top, c.environ), WorkDir: top + "/work", Steps: c.steps,
+		OnlyNamed:    c.onlyNamed,
 		Shared:       func(p string) bool { return job.Within(p, top) },
 		IsMountPoint: func(p string) bool { return p == top+"/sw" },
 		IsScript:     func(isShell bool) bool { return c.steps && (isShell || c.command == "") },

@@ -76,8 +76,9 @@ func (f *finder) placeNamed() {
 // whyInPlace returns what the command shows to need a tree at its own path, or "".
 func (f *finder) whyInPlace(t job.Tree) string {
 	saved, frozen := f.isSaved(t), slices.Contains(f.spec.FrozenEnvironment, t.Real)
+	hasShell := slices.ContainsFunc(f.programs, func(p job.Program) bool { return p.Shell })
 	switch {
-	case frozen && (f.program.Shell || f.program.Installer):
+	case frozen && (hasShell || slices.ContainsFunc(f.programs, func(p job.Program) bool { return p.Installer })):
 		return "what a shell script or an installer starts would run live code, and not what was frozen"
 	case frozen: // the job need not use it
 		return ""
@@ -89,7 +90,7 @@ func (f *finder) whyInPlace(t job.Tree) string {
 		if !saved || f.holdsCode(t, f.unmarkedCode()) {
 			return "" // each rank's program and search paths gain the prefix
 		}
-	case f.program.Shell:
+	case f.program.Shell, saved && hasShell:
 		return "the ranks' program is a shell script"
 	case len(f.Command) == 0:
 		return "a step's program may be a shell script"

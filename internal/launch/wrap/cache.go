@@ -146,11 +146,37 @@ func (c Cache) wrapper(options ...string) []string {
 // cachedWorkDir returns the directory of a line's ranks if the way there leads through a cache, where Slurm may not see it yet,
 // and would fall back to /tmp. It leaves out a line with several programs, since each may have a directory of its own.
 func (c Cache) cachedWorkDir(line cmdline.Line) string {
-	dir, closed := line.WorkDir, c.closedToSlurm()
+	switch {
+	case len(line.Programs) > 1:
+		return ""
+	case line.Srun: // WorkDir misses an option that follows one such as --multi-prog
+		return c.ifCached(line, cmp.Or(line.WorkDir, cmdline.SrunOption(line.Words(), "chdir")))
+	default:
+		return c.ifCached(line, line.WorkDir)
+	}
+}
+
+// checkWorkDirs refuses an srun line with several programs if Slurm itself would have to enter a cache for one of them.
+func (c Cache) checkWorkDirs(line cmdline.Line) error {
+	if !line.Srun || len(line.Programs) < 2 {
+		return nil
+	}
+	for _, at := range line.Programs {
+		for _, dir := range line.WorkDirs(at) {
+			if dir = c.ifCached(line, dir); dir != "" {
+				return fmt.Errorf("Slurm cannot enter %q, and would start this step in /tmp; on a line with several programs, give each a real directory with --chdir", dir) //nolint:staticcheck // a name
+			}
+		}
+	}
+	return nil
+}
+
+// ifCached returns where a program starts for which a line names dir, or none, if the way there leads through a cache.
+func (c Cache) ifCached(line cmdline.Line, dir string) string {
+	closed := c.closedToSlurm()
 	environ, moved := cmdline.Surroundings(line.Words(), job.Fill(os.Environ(), c.Prefix))
 	if line.Srun {
-		// WorkDir misses an option that follows one such as --multi-prog.
-		dir = cmp.Or(dir, cmdline.SrunOption(line.Words(), "chdir"), SrunsDir(environ))
+		dir = cmp.Or(dir, SrunsDir(environ))
 	}
 	onTheWay := dir
 	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {
@@ -160,7 +186,7 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 			dir = filepath.Clean(dir)
 		}
 	}
-	if !job.WithinAny(filepath.Clean(dir), closed) && !job.WithinAny(onTheWay, closed) || len(line.Programs) > 1 {
+	if !job.WithinAny(filepath.Clean(dir), closed) && !job.WithinAny(onTheWay, closed) {
 		return ""
 	}
 	return dir
@@ -200,7 +226,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	}
 	line, err := cmdline.Parse(command)
 	workDir, mark := c.cachedWorkDir(line), slices.Index(command, ExecMark)
-	if err := c.checkSubmitters(command, append([]int{0, mark + 1}, line.Programs...)...); err != nil {
+	if err := cmp.Or(c.checkSubmitters(command, append([]int{0, mark + 1}, line.Programs...)...), c.checkWorkDirs(line)); err != nil {
 		return nil, err
 	}
 	if line.Srun && workDir != "" && !wrapsFirst(line, err, mark) {
@@ -209,16 +235,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if mark > 0 && c.Remote && errors.Is(err, cmdline.ErrNoLauncher) {
 		c.Partial = true // a task farm may use the mark's words at any time, also on a host that has rebooted by then
 	}
-	var options []string
-	if workDir != "" {
-		options = append(options, "--chdir", workDir)
-	}
-	if line.Srun && (mark < 0 || slices.Contains(line.Programs, mark)) {
-		options = append(options, "--as-srun")
-	}
-	if perNode { // or a rank's own steps would inherit the count
-		options = append(options, "--unset", perNodeVariable)
-	}
+	options := wrapperOptions(line, workDir, mark, perNode)
 	if !line.Srun && err == nil {
 		options = append(options, c.startDaemonsElsewhere(workDir != "")...)
 	}
@@ -228,16 +245,8 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	} else if line.WorkDir != "" && c.lacksHosts() && err == nil {
 		holdBackPWD()
 	}
-	if workDir != "" && err == nil { // Slurm would try it as root, whom the mount keeps out, and complain on every node
-		if cwd, _ := syscall.Getwd(); line.Srun && workDir == cwd && job.WithinAny(cwd, c.Covered) && !strings.ContainsAny(cwd, `%\`) { // which srun would expand
-			line = line.WithFilesFrom(cwd) // even its ordinary path keeps Slurm out
-			command = line.Words()
-		}
-		if line.RelativeFiles || line.Srun && slices.ContainsFunc(srunFiles, func(name string) bool { return cmdline.IsRelativeFile(os.Getenv(name)) }) {
-			command = line.In(filepath.Join("/", strings.TrimPrefix(workDir, c.Prefix)))
-		} else if line.WorkDir != "" && mark < 0 || line.Srun && stepsAreChecked(workDir) {
-			command = line.In("/")
-		}
+	if workDir != "" && err == nil {
+		command = c.startedOutside(workDir, command, line, mark)
 		line, err = cmdline.Parse(command)
 	}
 	if err == nil && c.Namespaced && !line.Srun && !line.Flux {
@@ -273,6 +282,40 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if errors.Is(err, cmdline.ErrNoProgram) { // as in `srun --version`
 		return command, nil
 	}
+	return c.unparsed(command, wrapper, err, warn)
+}
+
+// wrapperOptions returns what a rank's wrapper must know of its launcher's line, which has ExecMark at mark, or else -1.
+func wrapperOptions(line cmdline.Line, workDir string, mark int, perNode bool) (options []string) {
+	if workDir != "" {
+		options = append(options, "--chdir", workDir)
+	}
+	if line.Srun && (mark < 0 || slices.Contains(line.Programs, mark)) {
+		options = append(options, "--as-srun")
+	}
+	if perNode { // or a rank's own steps would inherit the count
+		options = append(options, "--unset", perNodeVariable)
+	}
+	return options
+}
+
+// startedOutside returns a command whose launcher does not enter workDir, which is cached. Slurm would
+// try that as root, whom the mount keeps out, and complain on every node.
+func (c Cache) startedOutside(workDir string, command []string, line cmdline.Line, mark int) []string {
+	if cwd, _ := syscall.Getwd(); line.Srun && workDir == cwd && job.WithinAny(cwd, c.Covered) && !strings.ContainsAny(cwd, `%\`) { // which srun would expand
+		line = line.WithFilesFrom(cwd) // even its ordinary path keeps Slurm out
+		command = line.Words()
+	}
+	if line.RelativeFiles || line.Srun && slices.ContainsFunc(srunFiles, func(name string) bool { return cmdline.IsRelativeFile(os.Getenv(name)) }) {
+		command = line.In(filepath.Join("/", strings.TrimPrefix(workDir, c.Prefix)))
+	} else if line.WorkDir != "" && mark < 0 || line.Srun && stepsAreChecked(workDir) {
+		command = line.In("/")
+	}
+	return command
+}
+
+// unparsed is Command for one in which no rank's program was found, for the reason err.
+func (c Cache) unparsed(command, wrapper []string, err error, warn func(format string, args ...any)) ([]string, error) {
 	if errors.Is(err, cmdline.ErrNoLauncher) {
 		if c.OnHost() {
 			command = append(wrapper, command...) // a plain command on one of the job's hosts is a rank itself

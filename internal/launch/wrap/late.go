@@ -14,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hosts"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A late host may not have this program yet, and on a lost one anybody could have put another in its place.
@@ -57,7 +58,7 @@ func holdBackPWD() {
 
 // TakeEnviron gives this process the environment that its child, the shell's stopped copy, began with. It ends that child.
 func TakeEnviron(child int) error {
-	environ, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", child))
+	environ, err := os.ReadFile(procfs.Path(child, "environ"))
 	if _, notOurs := syscall.Wait4(child, nil, syscall.WNOHANG, nil); notOurs != nil {
 		return fmt.Errorf("--%s: %w", EnvironFlag, notOurs)
 	}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -44,7 +44,7 @@ func (c Cache) StopDaemon() error {
 	}
 	if c.hasLostFiles() {
 		err := syscall.Kill(c.Launcher, syscall.SIGTERM)
-		timed.Poll(exitTime, proc.ID(c.Launcher).Exiting)
+		timed.Poll(exitTime, procfs.ID(c.Launcher).Exiting)
 		return errors.Join(errLostFiles, err)
 	}
 	if c.Check() != nil {

@@ -182,7 +182,9 @@ func TestALateItemIsBlamedOnALostRootOnlyWhileItIsLost(t *testing.T) {
 		waiting := f.rank()
 		time.Sleep(patience - time.Second)
 		f.process.Send(protocol.OpStranded, protocol.Stranded{Node: 7}.Encode())
-		require.ErrorContains(t, <-waiting, "node 7 can find no root")
+		err := <-waiting
+		require.ErrorContains(t, err, "node 7 can find no root")
+		require.NotContains(t, err.Error(), "storage")
 		time.Sleep(protocol.StrandedLasts)
 		require.ErrorContains(t, <-f.rank(), "storage is stalled")
 	})

@@ -3,6 +3,9 @@ package fuse
 import (
 	"sync/atomic"
 	"time"
+
+	"kestrel.example/treecache/internal/mount/ask"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // Ranks that search with no trace to follow form a convoy: those behind find everything cached, and catch
@@ -28,30 +31,32 @@ type convoy struct {
 
 // A gate is the first rank's lookup of a file.
 type gate struct {
-	question
+	ask.Question
 	// passed is closed when there is a next.
 	passed chan struct{}
 }
 
-func (g *gate) is(dir *inode, name string) bool { return g != nil && g.inode == dir && g.name == name }
+func (g *gate) is(dir ask.Inode, name string) bool {
+	return g != nil && g.Inode == dir && g.Name == name
+}
 
 // pass notes that a rank has found a file, and reports whether the kernel may keep its name.
-func (c *convoy) pass(q question) (keep bool) {
+func (c *convoy) pass(q ask.Question) (keep bool) {
 	last := c.latest.Load()
-	if c.misses.Load() < gateEvery || last.is(q.inode, q.name) || !c.latest.CompareAndSwap(last, &gate{q, make(chan struct{})}) {
+	if c.misses.Load() < gateEvery || last.is(q.Inode, q.Name) || !c.latest.CompareAndSwap(last, &gate{q, make(chan struct{})}) {
 		return true
 	}
 	if c.misses.Store(0); last == nil {
 		return true
 	}
 	close(last.passed)
-	return q.arrived.Sub(last.arrived) > longestHold
+	return q.Arrived.Sub(last.Arrived) > longestHold
 }
 
 // gateFor returns the gate at which a lookup must be held, or nil. The reader leaves such a lookup
 // to a worker, since a new reader would first have to move to the first rank's core.
-func (c *convoy) gateFor(by caller, dir *inode, name []byte) *gate {
-	if g := c.latest.Load(); g.is(dir, string(name)) && g.caller != by {
+func (c *convoy) gateFor(by procfs.Thread, dir ask.Inode, name []byte) *gate {
+	if g := c.latest.Load(); g.is(dir, string(name)) && g.Caller != by {
 		return g
 	}
 	return nil
@@ -59,7 +64,7 @@ func (c *convoy) gateFor(by caller, dir *inode, name []byte) *gate {
 
 // hold waits until the first rank has passed the next gate or has stopped, or for longestHold after it passed g.
 func (c *convoy) hold(g *gate) {
-	limit := g.arrived.Add(longestHold)
+	limit := g.Arrived.Add(longestHold)
 	for seen := int64(-1); c.misses.Load() != seen && time.Now().Before(limit); {
 		seen = c.misses.Load()
 		select {

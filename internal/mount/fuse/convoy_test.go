@@ -7,17 +7,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/mount/ask"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 func TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const leader, follower, perMiss = 1, 2, 100 * time.Microsecond
 		var c convoy
-		find := func(by caller, n int) (keep bool) {
+		find := func(by procfs.Thread, n int) (keep bool) {
 			if closed := c.gateFor(by, nil, fmt.Append(nil, n)); closed != nil {
 				c.hold(closed)
 			}
-			return c.pass(question{caller: by, name: fmt.Sprint(n), arrived: time.Now()})
+			return c.pass(ask.Question{Caller: by, Name: fmt.Sprint(n), Arrived: time.Now()})
 		}
 		lead := func(from, to int, pause time.Duration) (unkept []int) {
 			for n := from + 1; n <= to; n++ {
@@ -28,7 +31,7 @@ func TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops(t *testing.T) {
 			}
 			return unkept
 		}
-		held := func(by caller, n int) time.Duration {
+		held := func(by procfs.Thread, n int) time.Duration {
 			start := time.Now()
 			assert.True(t, find(by, n))
 			return time.Since(start)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"kestrel.example/treecache/internal/mount/ask"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -92,7 +93,7 @@ func (c *Counters) listed() {
 }
 
 func (c *Counters) fail(path string, err error) {
-	failure := status.Failure{Path: path, Reason: err.Error(), Changed: errno(err) == syscall.ESTALE}
+	failure := status.Failure{Path: path, Reason: err.Error(), Changed: ask.Errno(err) == syscall.ESTALE}
 	c.mu.Lock()
 	c.errors.Add(1)
 	// One changed directory fails many names, all for one reason.

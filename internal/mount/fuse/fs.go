@@ -3,7 +3,6 @@ package fuse
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"path"
@@ -19,7 +18,11 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/ask"
 	"kestrel.example/treecache/internal/mount/awake"
+	"kestrel.example/treecache/internal/mount/deadline"
+	"kestrel.example/treecache/internal/mount/guard"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -34,12 +37,11 @@ const blockSize = 4096
 type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel mostly stops asking
 	Options
-	inodes  *inodes
-	history history
-	guard   *guard
-	callers pidSpace
-	waiters waiters
-	convoy  convoy
+	inodes    *inodes
+	deadlines *deadline.Tracker
+	guard     *guard.Guard
+	callers   pidSpace
+	convoy    convoy
 	// inherited has, by its ID, since when the call of each request has waited that an earlier mount process has left.
 	inherited map[uint64]time.Time
 	calls     calls
@@ -57,8 +59,8 @@ type fileSystem struct {
 	beforeWait func()
 	// writeChecks limits the misses that are checked for being writes, which takes as long as a miss.
 	writeChecks *rate.Limiter
-	// awaitCall is caller.awaitPathCall, but in tests.
-	awaitCall func(caller, time.Duration) (pathCall, error)
+	// awaitCall is procfs.Thread.AwaitPathCall, but in tests.
+	awaitCall func(procfs.Thread, time.Duration) (procfs.PathCall, error)
 }
 
 func newFileSystem(st *state, root view.Node, o Options, beforeWait func()) *fileSystem {
@@ -68,22 +70,27 @@ func newFileSystem(st *state, root view.Node, o Options, beforeWait func()) *fil
 		o.IsWarmer = func(uint32) bool { return false }
 	}
 	fs := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root), history: history{patience: o.Patience, callOf: caller.pathCall, queue: newQueue()},
-		guard: newGuard(o), callers: st.callers, mostReading: mostReading(), awaitCall: caller.awaitPathCall,
-		beforeWait: beforeWait, writeChecks: rate.NewLimiter(20, 200), secret: fmt.Sprintf("%016x%016x", st.key[0], st.key[1]), waiters: waiters{find: findWaiters},
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root),
+		guard: guard.New(o.Dir, o.Ranks, o.Counters.fail), callers: st.callers, mostReading: mostReading(), awaitCall: procfs.Thread.AwaitPathCall,
+		beforeWait: beforeWait, writeChecks: rate.NewLimiter(20, 200), secret: fmt.Sprintf("%016x%016x", st.key[0], st.key[1]),
 	}
+	fs.deadlines = deadline.NewTracker(o.Patience, deadline.Config{
+		Dir: o.Dir, InPlace: o.InPlace, Clock: o.Clock, Alarm: o.Alarm, BeforeWait: beforeWait, Note: fs.calls.note,
+	})
 	fs.calls.cells = slab{state: st, kind: callCells}
 	fs.secrets.Store(st.mountProcesses << 40) // the kernel still has an earlier mount process's names
 	return fs
 }
 
-// begin returns the context of a request.
-func (fs *fileSystem) begin(in *fuse.InHeader) *wait {
+// begin returns the context of a request, and the inode that it is about.
+func (fs *fileSystem) begin(in *fuse.InHeader) (*deadline.Wait, *inode) {
 	arrived, inherited := fs.inherited[in.Unique]
 	if !inherited {
 		arrived = time.Now()
 	}
-	return &wait{fs: fs, id: in.Unique, question: question{caller: caller(in.Pid), byWarmer: fs.IsWarmer(in.Pid), inode: fs.inodes.get(in.NodeId), arrived: arrived}}
+	n := fs.inodes.get(in.NodeId)
+	q := ask.Question{Caller: procfs.Thread(in.Pid), ByWarmer: fs.IsWarmer(in.Pid), Inode: n, Arrived: arrived}
+	return fs.deadlines.Begin(in.Unique, q, inherited), n
 }
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -93,9 +100,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	if number, isBlank := strings.CutPrefix(name, fs.secret); isBlank {
 		return fs.lookUpBlank(number, out)
 	}
-	w := fs.begin(in)
-	w.name = name
-	dir, byRank := w.inode, !w.byWarmer
+	w, dir := fs.begin(in)
+	w.Name = name
+	byRank := !w.ByWarmer
 	child, err := dir.lookUp(w, name)
 	var found item.Entry
 	plain := child
@@ -104,14 +111,14 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	}
 	if found.IsSymlink() && (found.Shared || !path.IsAbs(found.Target)) {
 		var source bool
-		if source, err = fs.leadsToSource(w, path.Join(dir.path(), name)); source {
-			child = onStorage(dir.path(), child)
+		if source, err = fs.leadsToSource(w, path.Join(dir.Path(), name)); source {
+			child = onStorage(dir.Path(), child)
 		}
 		if err == nil {
-			plain, err = fs.withoutLateClimb(w, dir.path(), child)
+			plain, err = fs.withoutLateClimb(w, dir.Path(), child)
 		}
 	}
-	w.finish(err, found)
+	w.Finish(err, found)
 	if byRank {
 		fs.Counters.lookups.Add(1)
 	}
@@ -120,17 +127,17 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	case err == nil:
 		child, byAll, err := fs.linkFor(w, child, plain)
 		if err != nil {
-			return fs.fail(w.question, err)
+			return fs.fail(w, err)
 		}
-		if !byAll || byRank && found.IsFile() && !fs.convoy.pass(w.question) {
+		if !byAll || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
 			out.EntryValid = 0
 		}
 		out.NodeId = fs.inodes.hold(dir, name, child)
 		out.Attr, out.AttrValid = fs.attr(child.Entry()), forever
-	case errno(err) != syscall.ENOENT:
-		return fs.fail(w.question, err)
+	case ask.Errno(err) != syscall.ENOENT:
+		return fs.fail(w, err)
 	case byRank: // node ID 0 is a miss that the kernel keeps
-		fs.missed(w.caller, dir, []byte(name))
+		fs.missed(w.Caller, dir, []byte(name))
 	}
 	return fuse.OK
 }
@@ -138,23 +145,23 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 // rulesOut reports whether a directory's filter shows that a lookup misses, and then stands for Lookup.
 func (fs *fileSystem) rulesOut(in *fuse.InHeader, name []byte, byRank bool) bool {
 	dir := fs.inodes.get(in.NodeId)
-	filtered, ok := dir.kept().(view.Filtered)
+	filtered, ok := dir.Kept().(view.Filtered)
 	// The top directory has names of the mount's own.
 	if !ok || dir.parent == nil || len(name) > unix.NAME_MAX || !filtered.Miss(name, byRank) {
 		return false
 	}
 	if byRank {
 		fs.Counters.lookups.Add(1)
-		fs.missed(caller(in.Pid), dir, name)
+		fs.missed(procfs.Thread(in.Pid), dir, name)
 	}
 	return true
 }
 
 // missed notes that a rank has not found a name.
-func (fs *fileSystem) missed(by caller, dir *inode, name []byte) {
+func (fs *fileSystem) missed(by procfs.Thread, dir *inode, name []byte) {
 	fs.Counters.miss(name)
-	if !bytes.Contains(name, []byte(".so")) && fs.writeChecks.Allow() && parseCall(by.file("syscall")).creates() {
-		fs.Counters.refuseWrite(path.Join(dir.path(), string(name)))
+	if !bytes.Contains(name, []byte(".so")) && fs.writeChecks.Allow() && by.CallNow().Creates() {
+		fs.Counters.refuseWrite(path.Join(dir.Path(), string(name)))
 	}
 	fs.convoy.misses.Add(1)
 }
@@ -162,10 +169,10 @@ func (fs *fileSystem) missed(by caller, dir *inode, name []byte) {
 func (fs *fileSystem) Forget(id, lookups uint64) { fs.inodes.forget(id, lookups) }
 
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	w := fs.begin(&in.InHeader)
-	node, err := w.inode.find(w)
-	if w.finish(err, item.Entry{}); err != nil {
-		return fs.fail(w.question, err)
+	w, n := fs.begin(&in.InHeader)
+	node, err := n.find(w)
+	if w.Finish(err, item.Entry{}); err != nil {
+		return fs.fail(w, err)
 	}
 	out.Attr, out.AttrValid = fs.attr(node.Entry()), forever
 	if in.NodeId == fuse.FUSE_ROOT_ID {
@@ -190,10 +197,10 @@ func (fs *fileSystem) attr(e item.Entry) fuse.Attr {
 }
 
 func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	q := fs.begin(in).question
-	target := fs.target(item.Entry{Target: q.inode.link.target, Shared: q.inode.link.shared})
+	w, n := fs.begin(in)
+	target := fs.target(item.Entry{Target: n.link.target, Shared: n.link.shared})
 	if len(target) >= unix.PathMax {
-		return nil, fs.fail(q, &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+		return nil, fs.fail(w, &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
 	}
 	return []byte(target), fuse.OK
 }
@@ -202,10 +209,10 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 func isRankFile(n *inode) bool { return n.parent != nil && n.parent.name == job.RankDir[1:] }
 
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	w := fs.begin(&in.InHeader)
+	w, dir := fs.begin(&in.InHeader)
 	const dotNames = 2
-	dir, from := w.inode, max(min(in.Offset, math.MaxInt32), dotNames)-dotNames
-	w.off, w.end = in.Offset, in.Offset
+	from := max(min(in.Offset, math.MaxInt32), dotNames) - dotNames
+	w.Off, w.End = in.Offset, in.Offset
 	var listing item.Listing
 	var node view.Node
 	above, err := cmp.Or(dir.parent, dir).find(w)
@@ -215,8 +222,8 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	if err == nil {
 		listing, err = view.ReadDir(w, node, int(from))
 	}
-	if w.finish(err, item.Entry{}); err != nil {
-		return fs.fail(w.question, err)
+	if w.Finish(err, item.Entry{}); err != nil {
+		return fs.fail(w, err)
 	}
 	if in.Offset == 0 {
 		fs.Counters.listings.Add(1)
@@ -263,46 +270,3 @@ func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.St
 }
 
 func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
-
-// fail returns the status for a question that has failed with err. Every failure must
-// pass through here before its reply is sent, so that the guard can act first.
-func (fs *fileSystem) fail(q question, err error) fuse.Status {
-	if q.byExec && errno(err) == syscall.EACCES { // storage would have run it, and a search of PATH would go on to another
-		err = &item.Refusal{Errno: syscall.EIO, Reason: "it can be run but not read, so the cache cannot hold it; leave its directory on storage"}
-	}
-	if !q.byWarmer {
-		fs.beforeWait() // looking at the caller takes a while
-		began := fs.history.callBegan(q, 0)
-		due := began.Add(fs.Patience * 28 / 25)
-		q.caller = fs.callers.find(q.caller)
-		withheld := errno(err) == syscall.EACCES && fs.withholds(q.file(), time.Until(began.Add(fs.Patience)))
-		if (withheld || errno(err) == syscall.ESTALE) && q.name != "" && q.caller.call().writes() {
-			return fuse.EROFS // which is the answer whatever the file was at the instant
-		}
-		if withheld {
-			err = &item.Refusal{Errno: syscall.EIO, Reason: err.Error()} // or else it would pass for storage's answer
-		}
-		fs.guard.failed(q, err, due)
-	}
-	return fuse.Status(errno(err))
-}
-
-// withholds is Withholds, which may ask storage. A denial that it does not confirm in time may be wrong.
-func (fs *fileSystem) withholds(file string, patience time.Duration) bool {
-	if fs.Withholds == nil {
-		return false
-	}
-	result := make(chan bool, 1)
-	go func() { result <- fs.Withholds(file) }()
-	withheld, answered := receiveAwake(result, max(patience, procPatience))
-	return withheld || !answered
-}
-
-// errno returns what a rank sees of err. A failure may wrap any errno, even the
-// ENOENT of a socket that is gone, so only a refusal's counts.
-func errno(err error) syscall.Errno {
-	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
-		return refusal.Errno
-	}
-	return syscall.EIO
-}

@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/deadline"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/view"
 )
@@ -42,8 +43,8 @@ func isHelper(thread uint32) bool { return thread == helperThread }
 
 func fileSystemOf(root view.Node) *fileSystem {
 	fs := newFileSystem(privateState(), root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper}, func() {})
-	fs.waiters.find = func() []waiter { return nil }
-	fs.history.queue.find = func() walkers { return nil }
+	fs.deadlines.Callers.Waiters = func() []deadline.Waiter { return nil }
+	fs.deadlines.Callers.Walkers = func() deadline.Walkers { return nil }
 	return fs
 }
 

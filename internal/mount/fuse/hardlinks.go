@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/mount/ask"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -44,7 +45,7 @@ func (n *inode) readAt(ctx context.Context, file view.Node, p []byte, off int64)
 func (n *inode) byAnyName(ctx context.Context, file view.Node, use func(name *inode, file view.Node) error) error {
 	err := use(n, file)
 	for _, l := range slices.Backward(n.otherLinks()) { // the latest is likeliest to have a fetch left
-		if !errors.Is(err, item.ErrSpent) && errno(err) != syscall.ESTALE {
+		if !errors.Is(err, item.ErrSpent) && ask.Errno(err) != syscall.ESTALE {
 			break
 		}
 		name := &inode{parent: l.parent, name: l.name}

@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/mount/ask"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -50,8 +51,8 @@ func (n *inode) count(lookups uint64) {
 
 func isSmallFile(e item.Entry) bool { return !e.IsDir() && !e.IsSymlink() && e.Size <= item.ChunkSize }
 
-// kept returns n's node if that is at hand.
-func (n *inode) kept() view.Node {
+// Kept returns n's node if that is at hand.
+func (n *inode) Kept() view.Node {
 	if found := n.found.Load(); found != nil {
 		return *found
 	}
@@ -60,7 +61,7 @@ func (n *inode) kept() view.Node {
 
 // find returns n's node, which it looks up again if that was not kept.
 func (n *inode) find(ctx context.Context) (view.Node, error) {
-	if node := n.kept(); node != nil {
+	if node := n.Kept(); node != nil {
 		return node, nil
 	}
 	if n.parent == nil { // the kernel asks again for the attributes of a blank that the warmer may not read
@@ -68,7 +69,7 @@ func (n *inode) find(ctx context.Context) (view.Node, error) {
 	}
 	node, err := n.parent.lookUp(ctx, n.name)
 	if errors.Is(err, item.ErrMissing) { // which must not pass for the answer to a lookup below it
-		return nil, fmt.Errorf("%q was found once, but not again", n.path())
+		return nil, fmt.Errorf("%q was found once, but not again", n.Path())
 	} else if err != nil {
 		return nil, err
 	}
@@ -90,7 +91,16 @@ func (n *inode) lookUp(ctx context.Context, name string) (view.Node, error) {
 	return dir.Lookup(ctx, name)
 }
 
-func (n *inode) path() string {
+func (n *inode) Place() (parent ask.Inode, name string) {
+	if n.parent == nil {
+		return nil, n.name
+	}
+	return n.parent, n.name
+}
+
+func (n *inode) Number() uint64 { return n.identity.number }
+
+func (n *inode) Path() string {
 	var buf [256]byte
 	return string(n.appendPath(buf[:0]))
 }
@@ -152,7 +162,7 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 	entry := child.Entry()
 	who := identity{parent: parent, name: name}
 	if !entry.IsDir() {
-		who = t.identify(view.File{Path: (&inode{parent: parent, name: name}).path(), Entry: entry})
+		who = t.identify(view.File{Path: (&inode{parent: parent, name: name}).Path(), Entry: entry})
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -14,6 +14,9 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mount/ask"
+	"kestrel.example/treecache/internal/mount/deadline"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/symlinks"
 	"kestrel.example/treecache/internal/view"
 )
@@ -112,7 +115,7 @@ func (fs *fileSystem) leadsToSource(ctx context.Context, link string) (bool, err
 		return source, nil
 	case !item.IsRefusal(err):
 		return false, err
-	case errno(err) != unix.ESTALE:
+	case ask.Errno(err) != unix.ESTALE:
 		return !job.WithinAny(at, fs.Named), nil // elsewhere storage may have it, or get it later
 	case source && e.Mode&unix.S_ISVTX == 0: // it has changed, in a directory where the user could have done that
 		return true, nil
@@ -132,26 +135,26 @@ func onStorage(dir string, link view.Node) view.Node {
 // linkFor returns what a thread sees of the child that it looks up, and whether all see the same.
 // In place a link must lead where it does on storage, which may be to output. By the prefix it must stay in the cache.
 // Plain is the child as withoutLateClimb gives it.
-func (fs *fileSystem) linkFor(w *wait, child, plain view.Node) (seen view.Node, byAll bool, _ error) {
+func (fs *fileSystem) linkFor(w *deadline.Wait, child, plain view.Node) (seen view.Node, byAll bool, _ error) {
 	if !child.Entry().IsSymlink() {
 		return child, true, nil
 	}
-	dir := w.inode.path()
+	dir := w.Inode.Path()
 	prefixed, differs := fs.byPrefix(dir, plain)
 	if !differs || !job.WithinAny(dir, fs.InPlace) {
 		return prefixed, true, nil
 	}
-	if came, err := fs.cameByPrefix(w.caller, w.name, w.ownLeft()); came || err != nil {
+	if came, err := fs.cameByPrefix(w.Caller, w.Name, w.OwnLeft()); came || err != nil {
 		return prefixed, false, err
 	}
 	return retargeted{child, child.Entry().Target, false}, false, nil
 }
 
 // cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
-func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration) (bool, error) {
+func (fs *fileSystem) cameByPrefix(c procfs.Thread, name string, patience time.Duration) (bool, error) {
 	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
 		ours, _ := os.Readlink("/proc/self/ns/mnt")
-		if theirs, _ := os.Readlink(c.path("ns/mnt")); theirs == ours {
+		if theirs, _ := os.Readlink(c.Path("ns/mnt")); theirs == ours {
 			return true, nil
 		}
 	}
@@ -161,13 +164,13 @@ func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration
 	if err != nil {
 		return false, err
 	}
-	entered, err := awaitPaths(time.Until(end), func() pathCall {
-		return pathCall{path: fs.enteredAt(c, call.path), newPath: fs.enteredAt(c, call.newPath)}
+	entered, err := procfs.AwaitPaths(time.Until(end), func() procfs.PathCall {
+		return procfs.PathCall{Path: fs.enteredAt(c, call.Path), NewPath: fs.enteredAt(c, call.NewPath)}
 	})
 	if err != nil {
 		return false, err
 	}
-	paths := []string{entered.path, entered.newPath}
+	paths := []string{entered.Path, entered.NewPath}
 	if naming := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.Contains(p+"/", "/"+name+"/") }); len(naming) > 0 {
 		paths = naming
 	}
@@ -178,7 +181,7 @@ func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration
 }
 
 // enteredAt follows the symlinks in a path that c has asked for, as far as the prefix or a tree in place. It looks at nothing in this mount.
-func (fs *fileSystem) enteredAt(c caller, asked string) string {
+func (fs *fileSystem) enteredAt(c procfs.Thread, asked string) string {
 	if clean := path.Clean(asked); asked == "" || job.Within(clean, fs.Dir) || job.WithinAny(clean, fs.InPlace) {
 		return asked
 	}
@@ -187,7 +190,7 @@ func (fs *fileSystem) enteredAt(c caller, asked string) string {
 	resolved := symlinks.Resolve(asked, func(step string) (target string) {
 		switch {
 		case step == "/proc/self":
-			target = c.path("")
+			target = c.Path("")
 		case !job.Within(step, point) && !job.WithinAny(step, fs.InPlace):
 			target, _ = os.Readlink(step) // most are no symlinks
 		}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -88,7 +88,7 @@ func TestALinkInPlaceStaysInTheCacheForACallThatCameByThePrefix(t *testing.T) {
 		fs := fileSystemOf(branch{entry: item.Entry{Mode: syscall.S_IFDIR}, children: map[string]branch{"f": link}})
 		fs.Dir, fs.InPlace = prefix, []string{"/"}
 		for asked, want := range map[string]string{"/f": "/raw/f", "": "/raw/f", prefix + "/f": prefix + "/raw/f"} {
-			fs.awaitCall = func(caller, time.Duration) (pathCall, error) { return pathCall{path: asked}, nil }
+			fs.awaitCall = func(procfs.Thread, time.Duration) (procfs.PathCall, error) { return procfs.PathCall{Path: asked}, nil }
 			out, _ := lookup(fs, "f")
 			target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
 			assert.Equal(t, want, string(target))
@@ -101,28 +101,16 @@ func TestOfACallsTwoPathsALinkGoesByTheOneThatNamesIt(t *testing.T) {
 	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/raw", Shared: true}}
 	fs := fileSystemOf(branch{entry: item.Entry{Mode: syscall.S_IFDIR}, children: map[string]branch{"out": link}})
 	fs.Dir, fs.InPlace = "/prefix", []string{"/"}
-	for call, want := range map[pathCall]string{
-		{path: "/prefix/a", newPath: "/out/a"}:   "/raw",
-		{path: "/a", newPath: "/prefix/out/a"}:   "/prefix/raw",
-		{path: "/prefix/alias/a", newPath: "/a"}: "/prefix/raw",
+	for call, want := range map[procfs.PathCall]string{
+		{Path: "/prefix/a", NewPath: "/out/a"}:   "/raw",
+		{Path: "/a", NewPath: "/prefix/out/a"}:   "/prefix/raw",
+		{Path: "/prefix/alias/a", NewPath: "/a"}: "/prefix/raw",
 	} {
-		fs.awaitCall = func(caller, time.Duration) (pathCall, error) { return call, nil }
+		fs.awaitCall = func(procfs.Thread, time.Duration) (procfs.PathCall, error) { return call, nil }
 		out, _ := lookup(fs, "out")
 		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
 		assert.Equal(t, want, string(target), call)
 	}
-}
-
-func TestAPathThatIsSlowToReadIsNotTakenForAHiddenOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slow := func() pathCall { time.Sleep(20 * time.Second); return pathCall{path: "/f"} }
-		call, err := awaitPaths(25*time.Second, slow)
-		require.NoError(t, err)
-		assert.Equal(t, "/f", call.path)
-		_, err = awaitPaths(5*time.Second, slow)
-		assert.Error(t, err)
-		time.Sleep(time.Minute) // lets the read end
-	})
 }
 
 func TestALinkInPlaceStaysInTheCacheForACallThatASymlinkLedToThePrefix(t *testing.T) {
@@ -134,7 +122,9 @@ func TestALinkInPlaceStaysInTheCacheForACallThatASymlinkLedToThePrefix(t *testin
 	require.NoError(t, errors.Join(os.Symlink(fs.Dir+"/tree", local+"/cached"), os.Symlink("/tree", local+"/plain")))
 	tree, _ := lookup(fs, "tree")
 	for asked, want := range map[string]string{"/cached/f": fs.Dir + "/raw/f", "/plain/f": "/raw/f"} {
-		fs.awaitCall = func(caller, time.Duration) (pathCall, error) { return pathCall{path: local + asked}, nil }
+		fs.awaitCall = func(procfs.Thread, time.Duration) (procfs.PathCall, error) {
+			return procfs.PathCall{Path: local + asked}, nil
+		}
 		var out fuse.EntryOut
 		require.Equal(t, fuse.OK, fs.Lookup(nil, &fuse.InHeader{NodeId: tree.NodeId}, "f", &out))
 		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})

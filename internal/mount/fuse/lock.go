@@ -18,13 +18,13 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	case in.Lk.Typ == syscall.F_UNLCK, fs.Unlocked == nil:
 		return fuse.OK
 	}
-	w := fs.begin(&in.InHeader)
-	file, err := w.inode.find(w)
+	w, n := fs.begin(&in.InHeader)
+	file, err := n.find(w)
 	if err == nil && file.Entry().Size > 0 {
-		err = w.inode.byAnyName(w, file, func(name *inode, _ view.Node) error { return fs.Unlocked(w, name.path()) })
+		err = n.byAnyName(w, file, func(name *inode, _ view.Node) error { return fs.Unlocked(w, name.Path()) })
 	}
-	if w.finish(err, item.Entry{}); err != nil {
-		return fs.fail(w.question, err)
+	if w.Finish(err, item.Entry{}); err != nil {
+		return fs.fail(w, err)
 	}
 	return fuse.OK
 }

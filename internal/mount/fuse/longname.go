@@ -10,9 +10,9 @@ import (
 
 // refuseLongName answers the lookup of a name that is over NAME_MAX. Some storage has such names, and no rank may take one for missing.
 func (fs *fileSystem) refuseLongName(in *fuse.InHeader, name string) fuse.Status {
-	q := fs.begin(in).question
-	if q.name = name; !q.isListed() {
+	w, _ := fs.begin(in)
+	if w.Name = name; !w.IsListed() {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
-	return fs.fail(q, &item.Refusal{Errno: syscall.EIO, Reason: "the cache serves no name of over 255 bytes; use this path without the cache"})
+	return fs.fail(w, &item.Refusal{Errno: syscall.EIO, Reason: "the cache serves no name of over 255 bytes; use this path without the cache"})
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // The kernel hands a request out once, and its caller cannot even be killed until it has the answer. So a request
@@ -40,7 +42,7 @@ type calls struct{ pending }
 func (cs *calls) note(id uint64, began time.Time) (forget func()) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c := cs.cells.put(binary.NativeEndian.AppendUint64(nil, id), 0, uint64(InstantOf(began)))
+	c := cs.cells.put(binary.NativeEndian.AppendUint64(nil, id), 0, uint64(timed.InstantOf(began)))
 	return func() { cs.drop(c) }
 }
 
@@ -64,7 +66,7 @@ func (cs *calls) backdate(requests []cell) {
 func (s *server) keep(rd *reader, r request, arrived time.Time) cell {
 	s.pending.mu.Lock()
 	defer s.pending.mu.Unlock()
-	c := s.pending.cells.put(r[:min(len(r), longestKept)], 0, uint64(InstantOf(arrived)))
+	c := s.pending.cells.put(r[:min(len(r), longestKept)], 0, uint64(timed.InstantOf(arrived)))
 	rd.emptyInbox()
 	return c
 }
@@ -75,7 +77,7 @@ func (p *pending) drop(c cell) {
 	p.cells.free(c)
 }
 
-func (c cell) arrived() time.Time { return Instant(c.header().large.Load()).time() }
+func (c cell) arrived() time.Time { return timed.Instant(c.header().large.Load()).Time() }
 
 // settle answers the request in c.
 func (s *server) settle(c cell) {
@@ -106,7 +108,7 @@ func (s *server) inheritRequests(unread time.Time) (owed []cell) {
 	_ = unix.SetNonblock(s.fd, false)
 	s.fs.calls.backdate(cells)
 
-	s.fs.guard.since, s.fs.inherited = time.Now(), map[uint64]time.Time{}
+	s.fs.guard.Since, s.fs.inherited = time.Now(), map[uint64]time.Time{}
 	earliest := time.Now().Add(lastChance - s.fs.Patience)
 	for _, c := range cells {
 		h := request(c.body()).header()
@@ -128,13 +130,13 @@ func (s *server) retry(c cell) {
 	r, strikes := request(c.body()), &c.header().small
 	if strikes.Load() >= mostStrikes {
 		s.delegate(func() {
-			w := s.fs.begin(r.header())
+			w, _ := s.fs.begin(r.header())
 			if r.header().Opcode == opLookup {
-				w.name = string(r.name())
+				w.Name = string(r.name())
 			} else if r.header().Opcode == opRead {
-				w.setRange((*fuse.ReadIn)(unsafe.Pointer(&r[0])))
+				setRange(&w.Question, (*fuse.ReadIn)(unsafe.Pointer(&r[0])))
 			}
-			s.refuse(r, unix.Errno(s.fs.fail(w.question, errFatalRequest)))
+			s.refuse(r, unix.Errno(s.fs.fail(w, errFatalRequest)))
 			s.pending.drop(c)
 		})
 		return

@@ -3,14 +3,12 @@ package fuse
 import (
 	"encoding/binary"
 	"fmt"
-	"os"
-	"strconv"
 	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A pidSpace is the inode of a PID namespace other than the node's, or else 0.
@@ -40,19 +38,17 @@ func Adopt(sent []int) (connection []int, err error) {
 }
 
 // find returns the ID here of the thread that is c in s, or 0. It looks at every process, so it is only for errors.
-func (s pidSpace) find(c caller) caller {
+func (s pidSpace) find(c procfs.Thread) procfs.Thread {
 	if s == 0 {
 		return c
 	}
-	for _, pid := range job.OtherProcesses() {
-		if link, _ := os.Readlink(caller(pid).path("ns/pid")); link != fmt.Sprintf("pid:[%d]", s) {
+	for _, pid := range procfs.Others() {
+		if procfs.Link(pid, "ns/pid") != fmt.Sprintf("pid:[%d]", s) {
 			continue
 		}
-		threads, _ := os.ReadDir(caller(pid).path("task")) // it may have ended
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			if strings.HasSuffix(caller(id).status("NSpid"), fmt.Sprint("\t", c)) {
-				return caller(id)
+		for _, id := range procfs.Threads(pid) {
+			if strings.HasSuffix(procfs.Thread(id).Status("NSpid"), fmt.Sprint("\t", c)) {
+				return procfs.Thread(id)
 			}
 		}
 	}

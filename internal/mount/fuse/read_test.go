@@ -2,18 +2,12 @@ package fuse
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/status"
@@ -61,31 +55,6 @@ func TestAHardLinkThatHasMovedLeavesTheOthersTheirSharedLock(t *testing.T) {
 		lookup(fs, "a")
 		b, _ := lookup(fs, "b")
 		assert.Equal(t, want, fs.SetLk(nil, &fuse.LkIn{InHeader: fuse.InHeader{NodeId: b.NodeId}, Lk: fuse.FileLock{Typ: syscall.F_RDLCK}}))
-	}
-}
-
-func TestACallThatUsesAMappingTellsWhichPagesItNeeds(t *testing.T) {
-	page := uint64(os.Getpagesize())
-	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
-	require.NoError(t, err)
-	defer file.Close()
-	mapping, err := unix.Mmap(int(file.Fd()), int64(100*page), int(64*page), unix.PROT_READ, unix.MAP_SHARED)
-	require.NoError(t, err)
-	defer func() { assert.NoError(t, unix.Munmap(mapping)) }()
-	maps, at := caller(os.Getpid()).read("maps"), uint64(uintptr(unsafe.Pointer(&mapping[4*page])))
-
-	for call, pages := range map[string]uint64{
-		fmt.Sprintf("%d %#x %#x %#x", unix.SYS_MADVISE, at, 8*page, unix.MADV_POPULATE_READ): 8,
-		fmt.Sprintf("%d %#x %#x %#x", unix.SYS_MADVISE, at, 8*page, unix.MADV_WILLNEED):      0,
-		fmt.Sprintf("%d %#x %#x", unix.SYS_MLOCK, at, 99*page):                               60,
-		fmt.Sprintf("%d 0x1 %#x %#x", unix.SYS_WRITE, at, 8*page):                            8,
-		fmt.Sprintf("%d 0x0 %#x 0x1 0x8001 0x3 %#x", unix.SYS_MMAP, 8*page, 104*page):        8,
-		fmt.Sprintf("%d %#x %#x", pageFault, at, at):                                         0,
-	} {
-		start, length, told := parseCall(call).mappedRange(func() string { return maps })
-		if assert.Equal(t, pages > 0, told, call) && told {
-			assert.Equal(t, [2]uint64{104 * page, pages * page}, [2]uint64{start, length}, call)
-		}
 	}
 }
 

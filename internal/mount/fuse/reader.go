@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/prefetch/cores"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A reader takes requests from the kernel. One goroutine at a time acts as it.
@@ -83,14 +83,14 @@ func (s *server) read(rd *reader) {
 		if byWarmer {
 			s.summon()
 		} else if h.Opcode == opLookup || h.Opcode == opOpen || h.Opcode == opRead || h.Opcode == opReadDir {
-			s.fs.guard.noteUse(caller(h.Pid))
-			s.fs.history.lockers.noteUser(caller(h.Pid))
+			s.fs.guard.NoteUse(procfs.Thread(h.Pid))
+			s.fs.deadlines.NoteUser(procfs.Thread(h.Pid))
 		}
 		missed := h.Opcode == opLookup && s.fs.rulesOut(&h, r.name(), !byWarmer)
 		paging := h.Opcode == opRead && byWarmer && s.fs.pagesInTurn(h.NodeId)
 		var closed *gate
 		if h.Opcode == opLookup && !missed && !byWarmer {
-			closed = s.fs.convoy.gateFor(caller(h.Pid), s.fs.inodes.get(h.NodeId), r.name())
+			closed = s.fs.convoy.gateFor(procfs.Thread(h.Pid), s.fs.inodes.get(h.NodeId), r.name())
 		}
 		switch {
 		case missed:
@@ -140,7 +140,7 @@ func (s *server) read(rd *reader) {
 // pagesInTurn reports whether the reader itself answers the reads ahead in a file. That spares a wake-up for each, and holds
 // other requests up for some milliseconds. Workers are faster where cores are many, and for software, which may be compressed.
 func (fs *fileSystem) pagesInTurn(id uint64) bool {
-	return fs.FewCores && !job.WithinAny(fs.inodes.get(id).path(), fs.Ranks.Software.trees)
+	return fs.FewCores && !fs.Ranks.Software.Covers(fs.inodes.get(id).Path())
 }
 
 // queued reports whether a read of fd would return at once.

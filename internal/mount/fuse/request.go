@@ -13,6 +13,9 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
+// opOpen may be the only sign of use, if the file was warmed.
+const opOpen = 14
+
 const (
 	// maxRead is the most bytes that one request reads.
 	maxRead = 1 << 20

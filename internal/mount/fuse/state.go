@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -206,17 +205,3 @@ func (s *slab) free(c cell) {
 	class := &s.classes[bits.TrailingZeros(uint(len(c)))]
 	class.free = append(class.free, c)
 }
-
-// An Instant is a time that means the same to all of a machine's processes, whatever is done to its date.
-type Instant int64
-
-var epoch, epochInstant = time.Now(), func() Instant {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // never fails
-	return Instant(now.Nano())
-}()
-
-// InstantOf returns t, which time.Now has given, as an Instant.
-func InstantOf(t time.Time) Instant { return epochInstant + Instant(t.Sub(epoch)) }
-
-func (i Instant) time() time.Time { return epoch.Add(time.Duration(i - epochInstant)) }

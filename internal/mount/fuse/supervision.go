@@ -11,18 +11,22 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/mount/deadline"
+	"kestrel.example/treecache/internal/mount/guard"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A Notice is what the supervisor tells the mount process. The mount process answers each before it is sent the next.
 type Notice struct {
 	// Ranks are about to start, or are running.
-	Ranks []Rank
+	Ranks []guard.Rank
 	// Unread ends what a new mount process is told first. It is since when requests may have been waiting to be read.
-	Unread Instant
+	Unread timed.Instant
 	// Refused stands for a connection that the supervisor could not hold.
 	Refused bool
 	// Ruling, if set, answers Oversight.Ask.
-	Ruling *Ruling
+	Ruling *guard.Ruling
 }
 
 // A Link is the supervisor's end of a socket to one mount process. It is safe for concurrent use.
@@ -91,8 +95,8 @@ func (l *Link) Tell(n Notice, connection ...int) (taken bool) {
 type Supervision struct {
 	// Connect mounts a new connection on dir, and returns the descriptor of FUSE, and of any pulse.
 	Connect func(dir string) ([]int, error)
-	Ranks   *Ranks
-	Alarm   *Alarm
+	Ranks   *guard.Ranks
+	Alarm   *deadline.Alarm
 	// Inherited says that an earlier mount process has made the mount. Attend sets it, and the rest.
 	Inherited bool
 
@@ -148,10 +152,10 @@ func (s *Supervision) Attend(link *os.File, beat func(check func())) error {
 			s.connections <- connection
 		}
 		for _, rank := range n.Ranks {
-			s.Ranks.add(rank)
+			s.Ranks.Add(rank)
 		}
 		if n.Ruling != nil {
-			s.Ranks.Oversight.rule(*n.Ruling)
+			s.Ranks.Oversight.Rule(*n.Ruling)
 		}
 		_, err = socket.Write(mark)
 		return n, err
@@ -162,7 +166,7 @@ func (s *Supervision) Attend(link *os.File, beat func(check func())) error {
 			return err
 		}
 	}
-	s.unread, s.Inherited = n.Unread.time(), len(s.connections) > 0
+	s.unread, s.Inherited = n.Unread.Time(), len(s.connections) > 0
 	go func() {
 		defer close(s.connections)
 		for {

@@ -32,7 +32,7 @@ func Take(owner string) (fds []int, err error) {
 func (s *server) beat(pulse int) {
 	mountProcess := rpc.MountProcess{Pulse: os.NewFile(uintptr(pulse), "pulse")}
 	for ; !s.isGone(); time.Sleep(rpc.BeatInterval) {
-		if s.awaitProgress(); !s.fs.Alarm.ringing() {
+		if s.awaitProgress(); !s.fs.Alarm.Ringing() {
 			mountProcess.Beat()
 		}
 	}

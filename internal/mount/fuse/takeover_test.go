@@ -18,6 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/mount/ask"
+	"kestrel.example/treecache/internal/mount/deadline"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -203,12 +205,12 @@ func takeOverFrom(k *kernel, fd int, file *os.File) (*os.File, *server) {
 	alarm := os.NewFile(uintptr(timer), "alarm")
 	st := nextMountProcess(k, file, &stub{}).inodes.cells.state
 	s := newServer(fd, st, &farStub{kernel: k}, Options{
-		Patience: 25 * time.Hour, Counters: &Counters{}, IsWarmer: isHelper, Supervision: Supervision{Alarm: NewAlarm(alarm)},
+		Patience: 25 * time.Hour, Counters: &Counters{}, IsWarmer: isHelper, Supervision: Supervision{Alarm: deadline.NewAlarm(alarm)},
 	})
 	for _, c := range s.inheritRequests(time.Now()) {
 		s.retry(c)
 	}
-	s.fs.Alarm.takeOver()
+	s.fs.Alarm.TakeOver()
 	return alarm, s
 }
 
@@ -223,12 +225,13 @@ func TestANewMountProcessAtOnceKeepsTheDeadlineOfACallThatHadWaitedForEarlierReq
 		return time.Duration(setting.Value.Nano()).Hours()
 	}
 	alarm, first := takeOverFrom(k, pair[0], file)
-	earlier := question{inode: first.fs.inodes.get(fuse.FUSE_ROOT_ID), name: "far", arrived: time.Now().Add(-20 * time.Hour)}
-	first.fs.history.keep(outcome{question: earlier, ended: time.Now().Add(time.Minute)})
+	arrived := time.Now() // before the earlier request ends, so that no pause can leave a gap between the two
+	earlier := ask.Question{Inode: first.fs.inodes.get(fuse.FUSE_ROOT_ID), Name: "far", Arrived: arrived.Add(-20 * time.Hour)}
+	first.fs.deadlines.Begin(0, earlier, false).Finish(nil, item.Entry{})
 	k.ask(2, "far")
 	n, err := first.receive(&first.readers[0])
 	require.NoError(t, err)
-	go first.settle(first.keep(&first.readers[0], first.readers[0].inbox[:n], time.Now()))
+	go first.settle(first.keep(&first.readers[0], first.readers[0].inbox[:n], arrived))
 	require.Eventually(t, func() bool { return hoursLeft(alarm) > 0 }, time.Minute, time.Millisecond)
 	require.InDelta(t, 6, hoursLeft(alarm), 0.1)
 	for range 2 {

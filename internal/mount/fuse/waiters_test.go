@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/mount/guard"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -70,7 +70,7 @@ fd = os.open(sys.argv[1], os.O_RDONLY)
 os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
 print(flush=True); sys.stdin.read()
 os.pread(fd, int(sys.argv[3]) * mmap.PAGESIZE, int(sys.argv[2]) * mmap.PAGESIZE)`
-		reader := exec.Command("env", PlainErrorsVariable+"=1", "python3", "-c", script, dir+"/"+name, page, pages)
+		reader := exec.Command("env", guard.PlainErrorsVariable+"=1", "python3", "-c", script, dir+"/"+name, page, pages)
 		in, err := reader.StdinPipe()
 		require.NoError(t, err)
 		out, err := reader.StdoutPipe()
@@ -97,49 +97,4 @@ os.pread(fd, int(sys.argv[3]) * mmap.PAGESIZE, int(sys.argv[2]) * mmap.PAGESIZE)
 	}
 	assert.Greater(t, file.gaveUp.Load().Sub(began), patience)
 	assert.Less(t, file.gaveUp.Load().Sub(began), own.Sub(began)-patience/10, "the request must end with the older call")
-}
-
-func TestASlowLookForWaitersHoldsNoRequestPastItsOwnTime(t *testing.T) {
-	withTimer(t, nil, func(t *testing.T, tm *timer) {
-		looked := make(chan []waiter)
-		tm.fs.waiters.find = func() []waiter { return <-looked }
-		tm.read(0, 1<<17, 20*time.Second)
-		assert.Equal(t, patience, tm.read(1<<17, 1<<17, forGood))
-		looked <- nil
-	})
-}
-
-func TestOnlyAReadOfTheSameFileThatReachesARequestsPagesWaitsForIt(t *testing.T) {
-	q := question{inode: &inode{parent: &inode{name: "/d"}, name: "f", identity: identity{number: 7}}, off: 3 << 20, end: 4 << 20}
-	for w, want := range map[waiter]uint64{
-		{"/prefix/d/f", 0, 1 << 20, 4 << 20}: 1 << 20,
-		{"/prefix/d/g", 7, 1 << 20, 4 << 20}: 1 << 20,
-		{"/prefix/d/g", 8, 1 << 20, 4 << 20}: q.off,
-		{"/d/g", 7, 1 << 20, 4 << 20}:        1 << 20,
-		{"/d/g", 8, 1 << 20, 4 << 20}:        q.off,
-		{"/d/f", 7, 1 << 20, 4 << 20}:        1 << 20,
-		{"/prefix/d/f", 7, 1 << 20, 2 << 20}: q.off,
-		{"/other/d/f", 7, 1 << 20, 4 << 20}:  q.off,
-	} {
-		ws := waiters{find: func() []waiter { return []waiter{w} }}
-		assert.Equal(t, want, ws.earliest(q, "/prefix", []string{"/d"}, 0), w)
-	}
-}
-
-func TestBothPathsOfALinkShareADeadline(t *testing.T) {
-	top, now := &inode{name: "/"}, time.Now()
-	for number, want := range map[int]time.Time{unix.SYS_LINKAT: now.Add(-20 * time.Second), unix.SYS_STATX: now} {
-		h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{number: number, path: "/d/from"} }}
-		h.add(question{caller: 1, inode: &inode{parent: top, name: "d"}, name: "from", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
-		number = unix.SYS_LINKAT
-		assert.Equal(t, want, h.callBegan(question{caller: 1, inode: &inode{parent: top, name: "e"}, name: "to", arrived: now}, 0))
-	}
-}
-
-func TestALinkIsNotChargedWithTheWaitOfAnEarlierOne(t *testing.T) {
-	dir, now, asked := &inode{name: "/"}, time.Now(), "/first"
-	h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{number: unix.SYS_LINKAT, path: asked} }}
-	h.add(question{caller: 1, inode: dir, name: "first", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
-	asked = "/second"
-	assert.Equal(t, now, h.callBegan(question{caller: 1, inode: dir, name: "second", arrived: now}, 0))
 }

@@ -2,7 +2,6 @@ package cores
 
 import (
 	"bytes"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -85,7 +86,7 @@ func (s *Spinners) coreOf(thread uint32) (core int, followed bool) {
 func (s *Spinners) keepAwake(thread uint32, allowed unix.CPUSet) {
 	defer s.thread.Store(0)
 	defer s.core.Store(-1)
-	stat, err := unix.Open(fmt.Sprintf("/proc/%d/task/%[1]d/stat", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	stat, err := unix.Open(procfs.Thread(thread).StatPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
 		defer unix.Close(stat)
 	}

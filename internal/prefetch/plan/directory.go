@@ -43,6 +43,8 @@ const (
 	// loaded is a file whose content is on its way, and foreseen one that ranks are all but sure to use.
 	loaded
 	foreseen
+	// reloaded is a loaded file that has been asked for again, since the kernel may have dropped its pages.
+	reloaded
 )
 
 // usage is what has become of one directory's names.

@@ -299,6 +299,9 @@ func (f *file) ReadAt(ctx context.Context, p []byte, off int64) error {
 	}
 	plan.Recorder.Read(f.dir.record(f.name), trace.Range{Offset: off, Length: int64(len(p))})
 	plan.reading(ctx, f, int64(len(p)))
+	if f.wasDropped(off) {
+		plan.reloadBeside(ctx, f)
+	}
 	err := f.Node.ReadAt(ctx, p, off)
 	if err == nil && off == 0 && f.filled == nil {
 		plan.began(f, p)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math/rand/v2"
 	"path"
 	"testing"
 	"testing/synctest"
@@ -97,4 +98,44 @@ func TestASnapshotIsFilledAsFarAheadAsHalfOfTheJobsMemory(t *testing.T) {
 			assert.Len(t, w.stored, (passed+ahead)*stepNames)
 		})
 	}
+}
+
+// Each is a step by itself, so to reach its gate shows no use of any other file.
+func TestAFewOfASnapshotsLargeFilesInAnotherOrderEarnOnlyTheirNeighbours(t *testing.T) {
+	const steps, gates = 200, 12
+	inWorld(t, func(w *world) {
+		var r trace.Recorder
+		files := w.files("/sw", steps, 100)
+		for _, p := range files {
+			r.Read(r.Found("/sw", path.Base(p)), trace.Range{Length: stepBytes})
+		}
+		w.start(job.Spec{SavedDirs: []string{"/sw"}})
+		w.plan.Memory, w.plan.SnapshotsFit = 2*steps*stepBytes, true
+		w.plan.Replay(r.Trace())
+		for gate := range gates {
+			w.stat(files[steps-3*(gate+1)])
+		}
+		assert.Equal(t, firstSteps+gates*stepsEarned, len(w.stored))
+	})
+}
+
+func TestALaunchInAnotherOrderMakesANewTrace(t *testing.T) {
+	const steps = 300
+	inWorld(t, func(w *world) {
+		var r trace.Recorder
+		files := w.files("/sw", steps*stepNames, 100)
+		for _, p := range files {
+			r.Read(r.Found("/sw", path.Base(p)), trace.Range{Length: 100})
+		}
+		w.recorder = new(trace.Recorder)
+		w.start(job.Spec{SavedDirs: []string{"/sw"}})
+		w.plan.Memory, w.plan.SnapshotsFit = 2*steps*stepBytes, true
+		w.plan.Replay(r.Trace())
+		for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(len(files)) {
+			if !w.named[files[i]] { // or the kernel answers
+				w.stat(files[i])
+			}
+		}
+		assert.True(t, w.recorder.IsNew())
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/prefetch/agenda"
 	"kestrel.example/treecache/internal/prefetch/trace"
+	"kestrel.example/treecache/internal/sys/timed"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -53,10 +54,8 @@ func (f filling) await(ctx context.Context) bool { return awaitUntil(ctx, f.done
 
 // awaitUntil reports whether done is closed by some time.
 func awaitUntil(ctx context.Context, done <-chan struct{}, limit time.Time) bool {
-	select {
-	case <-done:
+	if timed.IsClosed(done) {
 		return true
-	default:
 	}
 	if wait := time.Until(limit); wait > 0 {
 		select {

@@ -200,6 +200,22 @@ func TestWhereAQuotaCannotBeSeenAMemoryTakesOnlyASizeThatTheUserChose(t *testing
 	assert.NotEmpty(t, s.segments())
 }
 
+func TestAHiddenQuotaIsNoWarningToAJobWhoseEnvironmentIsFrozen(t *testing.T) {
+	live, frozen := Writer{spec: new(job.Spec)}, Writer{spec: &job.Spec{FrozenEnvironment: []string{"/env"}}}
+	assert.False(t, frozen.worthAWarning(errHidden))
+	assert.True(t, frozen.worthAWarning(syscall.EDQUOT))
+	assert.True(t, live.worthAWarning(errHidden))
+}
+
+func TestAHiddenQuotaIsNoWarningToAJobWhoseEnvironmentIsSaved(t *testing.T) {
+	with := func(saved string) *Writer {
+		return &Writer{spec: &job.Spec{SavedDirs: []string{saved}, Environments: []job.Environment{{Path: "/lab/env", Real: "/lab/env"}}}}
+	}
+	assert.False(t, with("/lab/env").worthAWarning(errHidden))
+	assert.False(t, with("/lab").worthAWarning(errHidden))
+	assert.True(t, with("/lab/data").worthAWarning(errHidden))
+}
+
 func TestAMemoryThatMayKeepNothingEvictsNoOther(t *testing.T) {
 	t.Parallel()
 	home := t.TempDir()

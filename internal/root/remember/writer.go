@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -273,9 +274,19 @@ func (s *Writer) stop(err error) {
 		s.store.giveBack(discarded)
 		advice = fmt.Sprintf("it has been removed, and launch memories will take half as much unless you set %s", memory.SizeVariable)
 	}
-	if s.stopped == nil && !errors.Is(err, errBusy) && !errors.Is(err, errUnprobed) {
+	if s.stopped == nil && s.worthAWarning(err) {
 		slog.Warn(fmt.Sprintf("the next launch will read more from storage, since the launch memory %q cannot be added to: %v; %s", s.store.Dir, err, advice))
 	}
 	s.stopped = err
 	s.giveUp()
+}
+
+// worthAWarning reports whether the user should hear why no more is written.
+func (s *Writer) worthAWarning(err error) bool {
+	if errors.Is(err, errHidden) {
+		// An environment that comes from a snapshot needs no memory.
+		isSaved := func(e job.Environment) bool { return s.spec.Saved(e.Real) }
+		return len(s.spec.FrozenEnvironment) == 0 && !slices.ContainsFunc(s.spec.Environments, isSaved)
+	}
+	return !errors.Is(err, errBusy) && !errors.Is(err, errUnprobed)
 }

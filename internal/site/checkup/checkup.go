@@ -145,7 +145,7 @@ func checkView(config helper.Config) doctor.Finding {
 func viewIsStopped() bool {
 	_, hidden := os.ReadFile("/proc/1/cmdline")
 	j, _ := rpc.ReadJob() // most machines have none
-	return hidden == nil && !j.OwnPIDs && !slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
+	return hidden == nil && !j.OwnPIDs && !slices.ContainsFunc(procfs.Others(), func(pid int) bool {
 		return strings.HasSuffix(procfs.Read(pid, "cmdline"), "\x00site\x00view\x00")
 	})
 }

@@ -13,9 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/rpc"
-	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/sys/mounttable"
 	"kestrel.example/treecache/internal/sys/procfs"
 )
@@ -36,7 +34,7 @@ type census struct {
 
 func takeCensus(j rpc.Job, v View, device uint64) census {
 	c := census{v, device, map[int]status{}, map[int]bool{}, map[int]bool{}}
-	for _, p := range rpc.Processes() {
+	for _, p := range procfs.Processes() {
 		if !j.Has(p) {
 			continue
 		}
@@ -140,7 +138,7 @@ func (c census) isNewWork(p status) bool {
 	if parent, _ := statusOf(p.parent); c.isIdle(p) || (p.name == "sleep" || p.name == "treecache") && !isGateway(parent) { // left by a watchdog, or another launch
 		return false
 	}
-	environ := fuse.StartOf(p.ID).Environ
+	environ := procfs.StartOf(p.ID).Environ
 	prefix := job.Getenv(environ, job.PrefixVariable)
 	return prefix == "" || prefix == rpc.Prefix || job.Inherited(environ)
 }
@@ -151,7 +149,7 @@ func opensTerminal(p status) bool {
 		return false
 	}
 	times := 0
-	for _, word := range fuse.StartOf(p.ID).Command {
+	for _, word := range procfs.StartOf(p.ID).Command {
 		if sshSwitches.MatchString(word) {
 			times += strings.Count(word, "t")
 		}
@@ -169,9 +167,9 @@ func (c census) isIdle(p status) bool {
 }
 
 func (c census) showsUse(p status) bool {
-	start := fuse.StartOf(p.ID)
+	start := procfs.StartOf(p.ID)
 	switch {
-	case proc.ID(p.ID).HoldsDevice(c.device), c.hasOwnMount(p), isOfRank(start.Environ):
+	case procfs.ID(p.ID).HoldsDevice(c.device), c.hasOwnMount(p), isOfRank(start.Environ):
 		return true
 	case c.scripts[p.ID] || c.isIdle(p):
 		return false
@@ -190,7 +188,7 @@ func isOfRank(environ []string) bool {
 
 // hasOwnMount reports whether p has the view at a place of its own, as in a container.
 func (c census) hasOwnMount(p status) bool {
-	mounts, _ := mounttable.Of(procfs.Path(p.ID, "."), nil) // it may just have ended
+	mounts, _ := mounttable.Of(procfs.Dir(p.ID), nil) // it may just have ended
 	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
 		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == c.device && m.Mountpoint != rpc.Prefix && !slices.Contains(c.Covered, m.Mountpoint)
 	})

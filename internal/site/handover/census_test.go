@@ -2,26 +2,18 @@ package handover
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/shelltest"
 )
 
 // started returns the status of a process that has those words at the end of its command line.
 func started(t *testing.T, words string) status {
-	shell := &exec.Cmd{Path: "/bin/sh", Args: append([]string{"sh", "-c", "echo; read _"}, strings.Fields(words)...), Env: []string{}}
-	input, err := shell.StdinPipe()
-	require.NoError(t, err)
-	output, err := shell.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, shell.Start())
-	t.Cleanup(func() { _, _ = input.Close(), shell.Wait() })
-	_, err = output.Read(make([]byte, 1))
-	require.NoError(t, err)
-	p, runs := statusOf(shell.Process.Pid)
+	p, runs := statusOf(shelltest.Start(t, nil, strings.Fields(words)...))
 	require.True(t, runs)
 	p.name, _, _ = strings.Cut(words, " ")
 	return p

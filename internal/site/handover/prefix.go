@@ -11,10 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/prefetch/warm"
 	"kestrel.example/treecache/internal/site/rpc"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A sitePrefix is the prefix that the job's site helper keeps.
@@ -43,7 +42,7 @@ func (p *sitePrefix) look(v View) error {
 	if state.Owner == "" {
 		p.device.Store(0)
 	} else if !state.Held {
-		p.device.Store(proc.Device(unix.AT_FDCWD, rpc.Prefix))
+		p.device.Store(procfs.Device(unix.AT_FDCWD, rpc.Prefix))
 	}
 	if user, found := takeCensus(state.Job, v, p.device.Load()).firstUser(); found {
 		return fmt.Errorf("has a process that may use it (%d, %q)", user.ID, user.name)
@@ -77,9 +76,9 @@ func (p *sitePrefix) hold(v View) error {
 // killWarmer ends the helper of a node's mount process, which works in the mount.
 func killWarmer(node string) {
 	state, _ := rpc.ReadJob() // or else the hold fails
-	for _, p := range rpc.Processes() {
-		if p.UID == state.UID && state.IsCache(p.ID) && slices.Contains(fuse.StartOf(p.ID).Command, warm.Command) &&
-			slices.Contains(fuse.StartOf(p.Parent).Command, node) {
+	for _, p := range procfs.Processes() {
+		if p.UID == state.UID && state.IsCache(p.ID) && slices.Contains(procfs.StartOf(p.ID).Command, warm.Command) &&
+			slices.Contains(procfs.StartOf(p.Parent).Command, node) {
 			_ = unix.Kill(p.ID, unix.SIGKILL) // it may just have ended
 		}
 	}

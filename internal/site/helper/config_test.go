@@ -37,6 +37,16 @@ func TestDefaultsAreReadAsPeopleTypeThem(t *testing.T) {
 	assert.Equal(t, "/a/records", c.Records)
 }
 
+func TestAConfigurationOfAnEarlierReleaseIsReadWhole(t *testing.T) {
+	c, err := ReadConfig("testdata/3cbe8d6.conf")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"/projects", "/sw", "/home"}, c.Mounts)
+	assert.Equal(t, []string{"login", "dav*", "login2"}, c.WritableOn)
+	assert.Equal(t, "/projects/records", c.Records)
+	assert.Len(t, c.Defaults, 13)
+	assert.Contains(t, c.Defaults, Default{"remote-shell", "ssh -T -o BatchMode=yes", 15})
+}
+
 func TestABadConfigurationNamesItsLine(t *testing.T) {
 	for line, want := range map[string]string{
 		"/scratch":                   `"/scratch" is neither`,

@@ -101,5 +101,5 @@ func (h *helper) openAsUser(path string) (*os.File, error) {
 	if _, err := bufio.NewReader(arrived).ReadByte(); err != nil {
 		return nil, err
 	}
-	return fileOf(unix.Open(fmt.Sprintf("/proc/%d/cwd", c.Process.Pid), unix.O_PATH|unix.O_CLOEXEC, 0))
+	return fileOf(unix.Open(procfs.Path(c.Process.Pid, "cwd"), unix.O_PATH|unix.O_CLOEXEC, 0))
 }

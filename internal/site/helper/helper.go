@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // HoldCommand follows "treecache site" in the command that calls Hold.
@@ -57,7 +57,7 @@ func Hold() error {
 		return err
 	}
 	h.Job.Holder = os.Getpid()
-	for _, p := range rpc.Processes() {
+	for _, p := range procfs.Processes() {
 		if p.UID == h.Job.UID {
 			h.Job.Bystanders = append(h.Job.Bystanders, p.ID)
 		}
@@ -123,7 +123,8 @@ func (h *helper) start() error {
 		h.listener.tell(m)
 	}
 	h.watch, h.trapDevice = rpc.NewWatch(trap, announce), deviceOf(tree)
-	h.watch.Trap.AsksOnlyOfLinks, h.watch.Trap.AsksNothing = fuse.AsksOnlyOfLinks, fuse.AsksNothing
+	h.watch.Trap.AsksOnlyOfLinks = func(thread int) bool { return procfs.Thread(thread).AsksOnlyOfLinks() }
+	h.watch.Trap.AsksNothing = func(thread int) bool { return procfs.Thread(thread).AsksNothing() }
 	h.watch.Trap.Expects = func(dir string) bool { return h.tenant.Load() != nil || job.Holds(dir, h.Job.Config.Mounts...) }
 	go h.watch.Trap.Serve(h.caught)
 	if err := (namespace{}).attachAt(tree, rpc.Prefix); err != nil {

@@ -2,7 +2,6 @@ package helper
 
 import (
 	"errors"
-	"fmt"
 	"log"
 	"net"
 	"os"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const listenerLog = rpc.UserDir + "/listener.log"
@@ -47,7 +47,7 @@ func (l *listener) keep(j rpc.Job, inJob namespace, watch *rpc.Watch) {
 }
 
 func alive(pid int) bool {
-	state := rpc.ProcessOf(pid).State
+	state := procfs.ProcessOf(pid).State
 	return state != "" && state != "Z"
 }
 
@@ -97,7 +97,7 @@ func (l *listener) isReplaced() bool {
 // confine puts a process within the job's limits.
 func (l *listener) confine(pid int, j rpc.Job) error {
 	cgroups, err := lodge(j, l.killWait)
-	err = errors.Join(err, os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("0"), 0))
+	err = errors.Join(err, os.WriteFile(procfs.Path(pid, "oom_score_adj"), []byte("0"), 0))
 	for _, dir := range cgroups {
 		err = errors.Join(err, os.WriteFile(dir+"/cgroup.procs", []byte(strconv.Itoa(pid)), 0))
 	}
@@ -111,8 +111,8 @@ func (l *listener) tell(m rpc.Message) {
 }
 
 // adopted returns the site helper's children that it did not start itself.
-func (l *listener) adopted() (children []rpc.Process) {
-	for _, p := range rpc.Processes() {
+func (l *listener) adopted() (children []procfs.Process) {
+	for _, p := range procfs.Processes() {
 		if session, _ := unix.Getsid(p.ID); p.Parent == os.Getpid() && session != os.Getpid() && int64(p.ID) != l.pid.Load() {
 			children = append(children, p)
 		}
@@ -139,12 +139,12 @@ func (l *listener) stop() {
 	await(l.killWait+listenerGrace, func() bool {
 		l.tell(rpc.Message{Kind: rpc.KindOver})
 		pid := int(l.pid.Load())
-		return pid == 0 || time.Since(began) > listenerGrace && rpc.ProcessOf(pid).State == "T" // one that is stopped waits for no rank
+		return pid == 0 || time.Since(began) > listenerGrace && procfs.ProcessOf(pid).State == "T" // one that is stopped waits for no rank
 	})
 	await(listenerGrace/2, func() bool {
 		left := l.adopted()
 		if pid := int(l.pid.Load()); pid != 0 {
-			left = append(left, rpc.Process{ID: pid})
+			left = append(left, procfs.Process{ID: pid})
 		}
 		for _, p := range left {
 			_ = unix.Kill(p.ID, unix.SIGKILL) // its own children are adopted next

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/mounttable"
@@ -100,7 +99,7 @@ func slurmPrograms() (files []string) {
 	for _, dir := range filepath.SplitList(searchPath()) {
 		files = append(files, dir+"/squeue", dir+"/scontrol", dir+"/scancel")
 	}
-	for pid := os.Getppid(); pid > 1; pid = rpc.ProcessOf(pid).Parent {
+	for pid := os.Getppid(); pid > 1; pid = procfs.ProcessOf(pid).Parent {
 		files = append(files, procfs.Link(pid, "exe"))
 	}
 	return files
@@ -121,7 +120,7 @@ func slurmNamespace(id string) string {
 func awaitExternStep(id string) rpc.Place {
 	for pause := epilogPoll; ; pause = min(pause+pause/4, rpc.Patience/4) {
 		time.Sleep(pause)
-		pids := job.OtherProcesses()
+		pids := procfs.Others()
 		if i := slices.IndexFunc(pids, func(pid int) bool { return isExternStep(pid, id) }); i >= 0 {
 			keeper := placeholderOf(pids[i])
 			return rpc.Place{Keeper: keeper, Cgroups: externCgroups(procfs.Read(keeper, "cgroup"))}
@@ -131,7 +130,7 @@ func awaitExternStep(id string) rpc.Place {
 
 // placeholderOf returns the `sleep` that the step's slurmstepd has started, or else that slurmstepd.
 func placeholderOf(stepd int) int {
-	for _, p := range rpc.Processes() {
+	for _, p := range procfs.Processes() {
 		if p.Parent == stepd {
 			return p.ID
 		}
@@ -142,7 +141,7 @@ func placeholderOf(stepd int) int {
 // isExternStep reports whether a process is the step's slurmstepd on this host, and has set the step up. Its output is a pipe to slurmd until then.
 func isExternStep(pid int, id string) bool {
 	return strings.HasPrefix(procfs.Read(pid, "comm"), "slurmstepd") &&
-		rpc.ProcessOf(pid).UID == 0 &&
+		procfs.ProcessOf(pid).UID == 0 &&
 		strings.Contains(procfs.Read(pid, "cmdline"), "["+id+".extern") &&
 		procfs.Link(pid, "ns/uts") == procfs.Link(os.Getpid(), "ns/uts") &&
 		!strings.HasPrefix(procfs.Link(pid, "fd/1"), "pipe:")

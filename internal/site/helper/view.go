@@ -265,7 +265,7 @@ func cloneMount(at int, path string, flags uint, attr unix.MountAttr) (int, erro
 
 // isEntered reports whether a process has its working directory within dir. To detach that would cut it off for good.
 func isEntered(dir string) bool {
-	return slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
+	return slices.ContainsFunc(procfs.Others(), func(pid int) bool {
 		return job.Within(procfs.Link(pid, "cwd"), dir)
 	})
 }

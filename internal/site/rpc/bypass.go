@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // Bypasses are the launchers that are planning. A symlink or a #! line may lead one to the prefix, which would start
@@ -39,7 +41,7 @@ func (b *Bypasses) SetBypass(pid int, on bool) {
 		b.targets = map[int][]byte{}
 	}
 	if on && len(b.planners) < most {
-		if dir, err := os.Open(fmt.Sprint("/proc/", pid)); err == nil {
+		if dir, err := os.Open(procfs.Dir(pid)); err == nil {
 			b.planners[pid] = dir
 		}
 	}

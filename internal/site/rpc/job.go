@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A Job is what a site helper knows of its job.
@@ -82,7 +83,7 @@ func ReadJob() (j Job, err error) {
 // IsCache reports whether a thread is of the cache's own processes, such as its prefetcher. Only one of those, or the site helper, may ask.
 func (j Job) IsCache(thread int) bool {
 	for thread > 1 && thread != j.Holder && thread != os.Getpid() && !j.isInOwnSession(thread) {
-		thread = ProcessOf(thread).Parent
+		thread = procfs.ProcessOf(thread).Parent
 	}
 	return thread > 1
 }
@@ -99,7 +100,7 @@ func (j Job) isInOwnSession(thread int) bool {
 // ownSessions are those of this process and of its user's ancestors, the last of which is the listener.
 var ownSessions = sync.OnceValue(func() map[int]bool {
 	sessions := map[int]bool{}
-	for p := ProcessOf(os.Getpid()); p.State != "" && int(p.UID) == os.Getuid(); p = ProcessOf(p.Parent) {
+	for p := procfs.ProcessOf(os.Getpid()); p.State != "" && int(p.UID) == os.Getuid(); p = procfs.ProcessOf(p.Parent) {
 		session, err := unix.Getsid(p.ID)
 		sessions[session] = err == nil
 	}
@@ -108,8 +109,8 @@ var ownSessions = sync.OnceValue(func() map[int]bool {
 
 // isOver reports whether the scheduler has ended the keeper, and all of the job's processes here are gone or killed.
 func (j Job) isOver() bool {
-	state := ProcessOf(j.Keeper).State
-	return j.Keeper != 0 && (state == "" || state == "Z") && !slices.ContainsFunc(j.processes(), func(p Process) bool { return !p.dying() })
+	state := procfs.ProcessOf(j.Keeper).State
+	return j.Keeper != 0 && (state == "" || state == "Z") && !slices.ContainsFunc(j.processes(), func(p procfs.Process) bool { return !p.Killed() })
 }
 
 // suspended reports whether the scheduler has frozen the job's cgroup, or stopped the keeper.
@@ -121,7 +122,7 @@ func (p Place) suspended() bool {
 			}
 		}
 	}
-	return ProcessOf(p.Keeper).State == "T"
+	return procfs.ProcessOf(p.Keeper).State == "T"
 }
 
 const (
@@ -211,7 +212,7 @@ func (j Job) AsUser(argv ...string) []string {
 func (j Job) tell(line string) {
 	tee, seen := []string{"/usr/bin/tee", "--append", "--output-error=warn"}, map[string]bool{"": true, os.DevNull: true}
 	for _, p := range j.processes() {
-		errors := fmt.Sprintf("/proc/%d/fd/2", p.ID)
+		errors := procfs.Path(p.ID, "fd/2")
 		if name, _ := os.Readlink(errors); !seen[name] && len(seen) < 10 {
 			seen[name], tee = true, append(tee, errors)
 		}
@@ -227,22 +228,22 @@ func (j Job) kill() {
 	}
 }
 
-func signalAll(processes []Process, signal syscall.Signal) {
+func signalAll(processes []procfs.Process, signal syscall.Signal) {
 	for _, p := range processes {
 		_ = syscall.Kill(p.ID, signal) // it may have ended
 	}
 }
 
 // processes returns the user's that see this job's prefix. It leaves out the cache's own, for which a killed caller must still wait.
-func (j Job) processes() []Process {
-	return slices.DeleteFunc(Processes(), func(p Process) bool {
+func (j Job) processes() []procfs.Process {
+	return slices.DeleteFunc(procfs.Processes(), func(p procfs.Process) bool {
 		return p.UID == 0 || !j.Has(p) // root's job cannot be told from the machine's daemons
 	})
 }
 
 // Has reports whether p is the user's, sees this job's prefix, and is not one of the cache's own.
-func (j Job) Has(p Process) bool {
-	return p.UID == j.UID && !slices.Contains(j.Bystanders, p.ID) && p.sees(j.Source()+" ") && !j.IsCache(p.ID)
+func (j Job) Has(p procfs.Process) bool {
+	return p.UID == j.UID && !slices.Contains(j.Bystanders, p.ID) && sees(p, j.Source()+" ") && !j.IsCache(p.ID)
 }
 
 // Source is what the mount table gives as the source of all that the job's site helper on this node has mounted.

@@ -21,7 +21,7 @@ import (
 type Trap struct {
 	*MountProcess
 	Bypasses
-	// Any of these may be set before Serve. The first two are those of package fuse.
+	// Any of these may be set before Serve. The first two are those of procfs.Thread.
 	// Expects reports whether a cache may have a top-level directory that this machine lacks.
 	AsksOnlyOfLinks, AsksNothing func(thread int) bool
 	Expects                      func(dir string) bool

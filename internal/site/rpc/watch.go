@@ -79,7 +79,7 @@ func (w *Watch) Finish() { w.ending.Do(func() {}) }
 // Look is called once a Tick. It counts those calls and reads no clock, so time in which it is frozen does not count.
 // A watch that is on standby only counts.
 func (w *Watch) Look(j Job, standby bool) {
-	w.Trap.Fail(func(thread int) bool { return ProcessOf(thread).dying() })
+	w.Trap.Fail(func(thread int) bool { return procfs.ProcessOf(thread).Killed() })
 	silent, overdue := w.silent(sync.OnceValue(j.suspended))
 	if len(silent) == 0 {
 		w.sleepers = nil
@@ -121,12 +121,12 @@ func (w *Watch) longestSleep(j Job) (longest time.Duration, killed bool) {
 	w.sleepers = map[int]sleeper{}
 	for _, t := range j.blockedThreads() {
 		s, seen := before[t.ID]
-		killed = killed || t.dying()
-		if !seen && !t.dying() && j.IsCache(t.ID) {
+		killed = killed || t.Killed()
+		if !seen && !t.Killed() && j.IsCache(t.ID) {
 			continue
 		}
-		if !seen || t.sleeps > s.sleeps+wakesInOneCall {
-			s = sleeper{sleeps: t.sleeps}
+		if !seen || t.Sleeps > s.sleeps+wakesInOneCall {
+			s = sleeper{sleeps: t.Sleeps}
 		}
 		s.waited += Tick
 		w.sleepers[t.ID], longest = s, max(longest, s.waited)

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/mount/fuse"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // An Anchor is a socket in whose queue a node's FUSE connections rest. When the last descriptor
@@ -15,19 +15,19 @@ import (
 type Anchor int
 
 // MountProcess returns the process that serves the connections, or did last.
-func (a Anchor) MountProcess() proc.ID {
+func (a Anchor) MountProcess() procfs.ID {
 	pid, _ := unix.FcntlInt(uintptr(a), unix.F_GETOWN, 0) // never fails
-	return proc.ID(pid)
+	return procfs.ID(pid)
 }
 
 // Supervisor returns the process that made the anchor.
-func (a Anchor) Supervisor() proc.ID {
+func (a Anchor) Supervisor() procfs.ID {
 	maker, _ := unix.GetsockoptUcred(int(a), unix.SOL_SOCKET, unix.SO_PEERCRED) // never fails
-	return proc.ID(maker.Pid)
+	return procfs.ID(maker.Pid)
 }
 
 // setMountProcess uses the socket's owner, which all who have the socket can read with no disk. Nothing signals it.
-func (a Anchor) setMountProcess(mountProcess proc.ID) {
+func (a Anchor) setMountProcess(mountProcess procfs.ID) {
 	_ = fcntl(int(a), unix.F_SETOWN, int(mountProcess))
 } // it may have ended
 

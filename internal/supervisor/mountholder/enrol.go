@@ -10,12 +10,14 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // Enrol makes this process a rank of the node in dir, before it becomes what start says. If it
 // has software there, it is tethered to the supervisor. That lasts through exec, and leaves no descriptor open.
-func Enrol(dir job.Dir, start fuse.Start) error {
-	if err := UnlessFrozen(dir, func() error { return ask(dir, question{Enrolment: start.Enrolment(dir.Prefix())}) }); err != nil {
+func Enrol(dir job.Dir, start procfs.Start) error {
+	if err := UnlessFrozen(dir, func() error { return ask(dir, question{Enrolment: guard.EnrolmentOf(start, dir.Prefix())}) }); err != nil {
 		return fmt.Errorf("this rank was not started, as the mount on %q cannot take it on: %w", dir.Prefix(), err)
 	}
 	return nil
@@ -67,7 +69,7 @@ func fileLimit() int {
 	return int(min(files.Cur, 1<<30))
 }
 
-func (e *Holder) enrol(rank fuse.Rank) error {
+func (e *Holder) enrol(rank guard.Rank) error {
 	if rank.PID == 0 {
 		return nil // it is in another PID namespace, where nothing here can follow it
 	}
@@ -77,11 +79,11 @@ func (e *Holder) enrol(rank fuse.Rank) error {
 		return err
 	}
 	e.enrolled(rank)
-	e.mountProcess.Tell(fuse.Notice{Ranks: []fuse.Rank{rank}}) // or else the next mount process is told
+	e.mountProcess.Tell(fuse.Notice{Ranks: []guard.Rank{rank}}) // or else the next mount process is told
 	return nil
 }
 
-func (e *Holder) add(rank fuse.Rank) error {
+func (e *Holder) add(rank guard.Rank) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.closed || !e.mooring.used {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A rank has no watcher until the supervisor has answered it. So until then it looks after itself.
@@ -39,7 +39,7 @@ func UnlessFrozen(dir job.Dir, call func() error) error {
 		}
 		text, _ := os.Readlink(supervisorLink(dir))
 		if pid, err := strconv.Atoi(text); err == nil {
-			before, supervisor := cpuTime, proc.ID(pid)
+			before, supervisor := cpuTime, procfs.ID(pid)
 			if cpuTime = supervisor.CPUTime(); silent > 0 && cpuTime != before || supervisor.Runnable() {
 				silent = 0
 			}

@@ -16,17 +16,19 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/fuse"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/mount/guard"
+	"kestrel.example/treecache/internal/sys/procfs"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // An Holder takes what is sent by fuse.SendToNode, and passes it on to each mount process in turn.
 type Holder struct {
 	dir      job.Dir
-	software fuse.Software
-	// alarm is the timer of the fuse.Alarm.
+	software guard.Software
+	// alarm is the timer of the deadline.Alarm.
 	alarm *os.File
 	// enrolled is called before a rank starts.
-	enrolled func(fuse.Rank)
+	enrolled func(guard.Rank)
 	socket   *net.UnixConn
 
 	// telling is held while the mount process is told anything, and guards mountProcess.
@@ -36,7 +38,7 @@ type Holder struct {
 	mu      sync.Mutex // guards the rest
 	mooring mooring
 	tethers tethers
-	ranks   fuse.Roll
+	ranks   guard.Roll
 	// watchers has a socket to each of Siblings, with those that have yet to start.
 	watchers []*os.File
 	// toSteps is the pipe to all watchers of RestOfStep, once one has come. It closes only with this process.
@@ -45,7 +47,7 @@ type Holder struct {
 }
 
 // Open returns the mount holder of the node in dir.
-func Open(dir job.Dir, software fuse.Software, alarm *os.File, enrolled func(fuse.Rank)) (*Holder, error) {
+func Open(dir job.Dir, software guard.Software, alarm *os.File, enrolled func(guard.Rank)) (*Holder, error) {
 	m, err := newMooring()
 	if err != nil {
 		return nil, os.NewSyscallError("socketpair", err)
@@ -103,7 +105,7 @@ func (e *Holder) takeConnection(connection []int) {
 
 // A question is what a rank asks. The answer is why it may not start, or "".
 type question struct {
-	fuse.Enrolment
+	guard.Enrolment
 	// Watching is set by Watch alone, and has another answer.
 	Watching Watched
 }
@@ -122,7 +124,7 @@ func (e *Holder) answer(fd, sender int) {
 		return
 	}
 	refusal := ""
-	if err := e.enrol(fuse.Rank{PID: sender, Since: fuse.InstantOf(time.Now()), Enrolment: q.Enrolment}); err != nil {
+	if err := e.enrol(guard.Rank{PID: sender, Since: timed.InstantOf(time.Now()), Enrolment: q.Enrolment}); err != nil {
 		refusal = err.Error()
 	}
 	_ = gob.NewEncoder(socket).Encode(refusal) // it may have been killed
@@ -130,13 +132,13 @@ func (e *Holder) answer(fd, sender int) {
 
 // Attach tells a new mount process of all connections and ranks so far, and from then on of later ones.
 // No request has been read since unread. The last mount process must have ended.
-func (e *Holder) Attach(mountProcess proc.ID, link *fuse.Link, unread time.Time) {
+func (e *Holder) Attach(mountProcess procfs.ID, link *fuse.Link, unread time.Time) {
 	e.telling.Lock()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.mooring.setMountProcess(mountProcess)
 	e.mountProcess = link
-	count, last := e.mooring.len(), fuse.Notice{Ranks: e.ranks.All(), Unread: fuse.InstantOf(unread)}
+	count, last := e.mooring.len(), fuse.Notice{Ranks: e.ranks.All(), Unread: timed.InstantOf(unread)}
 	go func() {
 		defer e.telling.Unlock()
 		for i := range count {

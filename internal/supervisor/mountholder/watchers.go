@@ -11,6 +11,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 )
 
 // Watched says which ranks share a watcher.
@@ -64,7 +65,7 @@ type Brief struct {
 	Supervisor, Asker int
 	// Dir is the node's own name for its directory.
 	Dir      job.Dir
-	Software fuse.Software
+	Software guard.Software
 }
 
 // Watch returns a socket or pipe from the supervisor of the node in dir, and then the node's anchor and alarm. The first

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
+	"kestrel.example/treecache/internal/mount/guard"
 )
 
 func TestWatchersAreBoundedThoughNoneHasStartedYet(t *testing.T) {
@@ -29,7 +29,7 @@ func TestEveryStepGetsAWatcherThatTakesNoneOfTheSupervisorsFiles(t *testing.T) {
 	alarm, err := os.Open(os.DevNull)
 	require.NoError(t, err)
 	defer alarm.Close()
-	e, err := Open(dir, fuse.Software{}, alarm, nil)
+	e, err := Open(dir, guard.Software{}, alarm, nil)
 	require.NoError(t, err)
 	defer e.Close()
 	var ways []*os.File

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/sys/mounttable"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // recheck bounds how long a guard can miss a change that raises no event. When the
@@ -61,7 +61,7 @@ func (g *guard) bind(bind binder, from, to string) (err error) {
 	if g.binds[to], err = unix.Open(to, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 		return fmt.Errorf("find the cache on %q: %w", to, err)
 	}
-	if proc.Device(g.binds[to], "") != proc.Device(unix.AT_FDCWD, from) || g.check() != nil {
+	if procfs.Device(g.binds[to], "") != procfs.Device(unix.AT_FDCWD, from) || g.check() != nil {
 		return fmt.Errorf("%q was renamed, removed or replaced by a symlink after the job was planned, or after its snapshot was saved, which must then be saved again: %w", to, os.ErrNotExist)
 	}
 	return nil

@@ -2,7 +2,6 @@ package mountns
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -12,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/mounttable"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A centre's cover spreads into the namespaces of the job's other launches. There it hides any bind below it, and shows another view.
@@ -34,13 +34,12 @@ func WouldHide(dirs []string) bool {
 		return false
 	}
 	seen := map[string]bool{"": true}
-	return slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
-		process := fmt.Sprint("/proc/", pid)
-		namespace, _ := os.Readlink(process + "/ns/mnt") // it may be another user's
+	return slices.ContainsFunc(procfs.Others(), func(pid int) bool {
+		namespace := procfs.Link(pid, "ns/mnt")
 		if seen[namespace] {
 			return false
 		}
-		table, err := mounttable.Of(process, nil)
+		table, err := mounttable.Of(procfs.Dir(pid), nil)
 		seen[namespace] = err == nil
 		return slices.ContainsFunc(table, func(m *mountinfo.Info) bool {
 			return slices.ContainsFunc(dirs, func(dir string) bool { return isOwnBindBelow(m, dir) })

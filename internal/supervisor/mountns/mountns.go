@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const nsenter = "/usr/bin/nsenter"
@@ -59,7 +60,7 @@ func Open(dir job.Dir) (*os.File, error) { return os.Open(link(dir, "mnt")) }
 // Keep the file open for as long as Holds is asked: ranks are known by the number of
 // their namespace, and once nothing holds that, the kernel gives it to a stranger.
 func Publish(dir job.Dir, pid int) (*os.File, error) {
-	own := fmt.Sprintf("/proc/%d/", pid)
+	own := procfs.Dir(pid) + "/"
 	held, err := os.Open(own + "ns/mnt")
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
-	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -47,7 +47,7 @@ func watchForOutages(local job.Local, prompts io.Reader, misled func(why error))
 		parent := filepath.Dir(point)
 		if _, shared := mounts.Shared(parent); shared {
 			if dir, err := os.OpenFile(parent, unix.O_PATH, 0); err == nil {
-				w.above[proc.Device(int(dir.Fd()), "")] = dir
+				w.above[procfs.Device(int(dir.Fd()), "")] = dir
 			}
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 var (
@@ -32,7 +32,7 @@ var (
 
 // A Process is a child. It is killed if this program dies, unless its Attr names another Pdeathsig.
 type Process struct {
-	ID
+	procfs.ID
 	spared bool
 	status syscall.WaitStatus // set before done is closed
 	done   chan struct{}
@@ -77,7 +77,7 @@ func Start(c Command) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{ID: ID(pid), spared: c.Spared, done: make(chan struct{}), stops: make(chan struct{}, 1)}
+	p := &Process{ID: procfs.ID(pid), spared: c.Spared, done: make(chan struct{}), stops: make(chan struct{}, 1)}
 	children.Store(pid, p)
 	return p, nil
 }
@@ -114,7 +114,7 @@ func (p *Process) Signal(sig syscall.Signal) {
 
 var adopt = sync.OnceFunc(func() {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // never fails since Linux 3.4
-	inherited = slices.DeleteFunc(job.OtherProcesses(), func(pid int) bool { return !isChild(pid) })
+	inherited = slices.DeleteFunc(procfs.Others(), func(pid int) bool { return !isChild(pid) })
 	keepWatch()
 })
 

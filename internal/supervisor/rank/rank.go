@@ -16,10 +16,10 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount/fuse"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // SpawnAgentVariables have Open MPI 4 and 5 put the ranks' wrapper before all that it starts, as for MPI_Comm_spawn. Ranks do not inherit that.
@@ -132,7 +132,7 @@ func Become(args, environ []string) error {
 		return err
 	}
 	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
-	if err := mountholder.Enrol(dir, fuse.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
+	if err := mountholder.Enrol(dir, procfs.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
 		return err
 	}
 	if name != "" {

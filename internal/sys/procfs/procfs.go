@@ -2,6 +2,9 @@
 //
 // A process may end at any moment, and another user's may be hidden. So what cannot be read is empty, and no error.
 // To read cmdline, environ or maps takes a lock that the process can hold while it waits for a file system. To read status never waits.
+//
+// The functions take a plain ID, as kill and wait do, and an [ID] tells how a process is doing. Both wait for as long as /proc does.
+// A process that others wait for must use a [Thread], whose reads have a limit.
 package procfs
 
 import (
@@ -10,6 +13,9 @@ import (
 	"path/filepath"
 	"strings"
 )
+
+// Dir returns a process's directory.
+func Dir(pid int) string { return fmt.Sprint("/proc/", pid) }
 
 // Path returns that of one of a process's files.
 func Path(pid int, name string) string { return fmt.Sprintf("/proc/%d/%s", pid, name) }

@@ -1,6 +1,6 @@
 // Package timed has the ways to wait with a limit.
 //
-// A scheduler may suspend a job for hours. [ReceiveAwake] and [Poll] count ticks, so a suspension costs
+// A scheduler may suspend a job for hours. [ReceiveAwake], [CallAwake] and [Poll] count ticks, so a suspension costs
 // them only one. For all the others, the time for which this process is stopped counts in full.
 package timed
 
@@ -79,4 +79,12 @@ func Poll(limit time.Duration, done func() bool) bool {
 		time.Sleep(Tick)
 	}
 	return true
+}
+
+// CallAwake returns what call does, if that takes no longer than limit. Otherwise call is left to run on.
+func CallAwake[T any](limit time.Duration, call func() T) (value T, inTime bool) {
+	const ticks = 10
+	result := make(chan T, 1)
+	go func() { result <- call() }()
+	return ReceiveAwake(result, ticks, limit/ticks)
 }

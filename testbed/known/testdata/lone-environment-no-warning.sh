@@ -1,7 +1,7 @@
 #!/bin/bash
-# A launch from a snapshot warns if packages were installed since the save. A project has nine environments, the last in a subdirectory, and a script
-# activates one. A package is upgraded in each in turn. For one of them, the launch runs the old package with no warning.
-#   CONTROL=1   the project has eight
+# A launch from a snapshot warns if packages were installed since the save. A project has twenty environments, each at a path that is unlike the others,
+# and a script activates one. A package is upgraded in each in turn. For one of them, the launch runs the old package with no warning.
+#   CONTROL=1   the project has twelve
 # Run as root. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 tc=${TREECACHE:-$BIN/treecache}
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec timeout 220 unshare --mount --pid --net --fork --kill-child --mount-proc bash "$0" "$@"
@@ -17,10 +17,10 @@ mknod -m 666 fuse c 10 229; setup mount --bind fuse /dev/fuse
 setup mount --bind passwd /etc/passwd
 as() { local u=$1; shift; setpriv --reuid "$u" --regid "$u" --clear-groups env -i HOME="$d/home/$u" TMPDIR="$d/tmp" TREECACHE_TMP_DIR="$d/tmp" TREECACHE_CACHE_SIZE=256MiB GOMAXPROCS=4 PATH=/usr/bin:/bin "$@"; }
 
-count=9; [ -z "${CONTROL:-}" ] || count=8
+count=20; [ -z "${CONTROL:-}" ] || count=12
 setup install -d -o 4251 -g 4251 lab lab/project; project=$d/lab/project
 upgrade() { as 4251 sh -ec 'cd $0/lib/python3*/site-packages; rm -rf model*; mkdir model-$1.dist-info; echo "print($1)" >model.py; sleep .3' "$@"; }
-envs=$(seq -f env%g $((count - 1)); echo more/env)
+envs=$(for i in $(seq -w $count -1 1); do echo "part$i/env$i"; done)
 for i in $envs; do setup as 4251 python3 -m venv --without-pip "$project/$i"; setup upgrade "$project/$i" 1; done
 cd home/4251 || exit 2; echo '. $PROJECT/$1/bin/activate; python -B -m model' >job
 launch() { as 4251 PROJECT="$project" "$tc" run -q --snapshot "$project.snap" -- sh job "$1"; }

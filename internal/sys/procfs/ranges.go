@@ -1,0 +1,97 @@
+package procfs
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadStart returns the offset in its file at which c's read or page fault began, given
+// that it has come to off. It reports false if that is hidden.
+func (c Thread) ReadStart(off uint64) (start uint64, known bool) {
+	call := c.Call()
+	if length, ok := call.bytesTouched(); ok {
+		return off - min(off, length), true
+	}
+	return c.StartOf(call)
+}
+
+// bytesTouched returns how much of a file a call may need that does not show where it began. It copies from a descriptor, or uses a mapping.
+func (s SystemCall) bytesTouched() (length uint64, known bool) {
+	switch s.Number {
+	case PageFault:
+		return 0, true
+	case unix.SYS_MMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2:
+		return s.Args[1], true
+	case unix.SYS_MADVISE:
+		return s.Args[1], s.Args[2] == unix.MADV_POPULATE_READ || s.Args[2] == unix.MADV_POPULATE_WRITE
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_SENDTO:
+		return s.Args[2], true
+	case unix.SYS_SENDFILE:
+		return s.Args[3], true
+	case unix.SYS_COPY_FILE_RANGE:
+		return s.Args[4], true
+	}
+	return 0, false
+}
+
+// StartOf returns the offset at which c's call began, and reports whether that is a read.
+func (c Thread) StartOf(call SystemCall) (start uint64, isRead bool) {
+	if call.Number == unix.SYS_PREADV2 && int64(call.Args[3]) == -1 {
+		call.Number = unix.SYS_READV
+	}
+	switch call.Number {
+	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2:
+		return call.Args[3], true
+	case unix.SYS_READ, unix.SYS_READV: // the position moves only when the call ends
+		_, err := fmt.Sscanf(c.file(fmt.Sprint("fdinfo/", call.Args[0])), "pos: %d", &start)
+		return start, err == nil
+	}
+	return 0, false
+}
+
+// RangeOf returns the part of a file that c's call needs, and reports whether the call tells that.
+func (c Thread) RangeOf(call SystemCall) (start, length uint64, told bool) {
+	if call.Number == unix.SYS_READ || call.Number == unix.SYS_PREAD64 {
+		start, _ = c.StartOf(call)
+		return start, call.Args[2], true
+	}
+	return call.mappedRange(func() string { return c.file("maps") })
+}
+
+// mappedRange is rangeOf for a call that uses a mapping. It may ask for its process's maps.
+func (s SystemCall) mappedRange(maps func() string) (start, length uint64, told bool) {
+	if length, told = s.bytesTouched(); told {
+		switch s.Number {
+		case unix.SYS_MMAP:
+			return s.Args[5], length, true
+		case unix.SYS_MADVISE, unix.SYS_MLOCK, unix.SYS_MLOCK2:
+			return mappedAt(maps(), s.Args[0], length)
+		case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_SENDTO:
+			return mappedAt(maps(), s.Args[1], length)
+		}
+	}
+	return 0, 0, false
+}
+
+// mappedAt returns the part of a file that some memory shows, up to the end of its first mapping. See proc_pid_maps(5).
+func mappedAt(maps string, address, size uint64) (start, length uint64, found bool) {
+	for line := range strings.Lines(maps) {
+		var from, to, ino uint64
+		var rights, disk string
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x %s %d", &from, &to, &rights, &start, &disk, &ino); err == nil && from <= address && address < to {
+			return start + address - from, min(size, to-address), ino != 0
+		}
+	}
+	return 0, 0, false
+}
+
+// OpenFile returns the path of a file that c has open, and its inode number, or 0 before Linux 5.14.
+func (c Thread) OpenFile(fd uint64) (path string, ino uint64) {
+	path, _ = os.Readlink(c.Path(fmt.Sprint("fd/", fd)))
+	_, number, _ := strings.Cut(c.file(fmt.Sprint("fdinfo/", fd)), "\nino:")
+	_, _ = fmt.Sscan(number, &ino)
+	return path, ino
+}
