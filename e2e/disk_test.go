@@ -106,17 +106,27 @@ func TestHolesTakeNoRoomAndNoRead(t *testing.T) {
 func TestCachesGiveWayToTheJobsOwnFiles(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
+	for _, nodes := range []int{1, 2} { // on one, every copy is its item's only one
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			testCachesGiveWay(t, nodes)
+		})
+	}
+}
+
+func testCachesGiveWay(t *testing.T, nodes int) {
 	dir, scratch := writeTree(t, map[string]int{"input": 48 << 20}), t.TempDir()
 	shell(t, scratch, "truncate -s 300M image; mkfs.ext4 -q -m 0 image; mkdir disk; mount image disk")
 	t.Cleanup(func() { shell(t, scratch, "umount disk") })
 	c := &cluster{state: scratch + "/disk/state"}
-	c.process = startLocal(t, c.state, 2, "echo ready; exec cat", "--cache-size", "80MiB", "--cache-memory", "16MiB")
-	c.awaitOutput(t, "ready", 2)
-	read := func(node int) {
-		shell(t, dir, "dd bs=1M iflag=direct status=none if="+c.prefix(node)+dir+"/input | cmp - input")
+	c.process = startLocal(t, c.state, nodes, "echo ready; exec cat", "--cache-size", "80MiB", "--cache-memory", "16MiB")
+	c.awaitOutput(t, "ready", nodes)
+	read := func() {
+		for node := range nodes {
+			shell(t, dir, "dd bs=1M iflag=direct status=none if="+c.prefix(node)+dir+"/input | cmp - input")
+		}
 	}
-	read(0)
-	read(1)
+	read()
 	free := func() int64 {
 		var fs unix.Statfs_t
 		require.NoError(t, unix.Statfs(scratch+"/disk", &fs))
@@ -124,8 +134,7 @@ func TestCachesGiveWayToTheJobsOwnFiles(t *testing.T) {
 	}
 	shell(t, scratch, fmt.Sprintf("fallocate -l %d disk/own", free()-4<<20))
 	require.Eventually(t, func() bool { return free() > 24<<20 }, patience, 10*time.Millisecond)
-	read(0)
-	read(1)
+	read()
 }
 
 func TestACacheStillGrowsOnADiskThatTheJobHasMostlyFilled(t *testing.T) {

@@ -10,7 +10,7 @@ A cache took at most 16 GiB, though real nodes have terabytes. So data sets outg
 |---|---|---|
 | Is the node the job's own? | It is if the job may use at least half of its CPUs. The cache then takes half of the free disk. | Only Slurm says so itself, and centres keep some cores back, so "all CPUs" would fail there. |
 | When does the cache give way? | When under a quarter of what was free at the start is left, [unless the cache is small beside that](bugs/scratch-leaves-cache-no-disk.md). | A quarter of the whole disk would leave no cache on a disk that is 75% full of other things. |
-| How? | Each second it looks. It takes its empty blocks out of use, punches out copies in transit, and gives up second replicas, 16 GiB at a time. | An item's only copy stays, since to drop it costs a fetch. |
+| How? | [A budget](disk-budget.md) has since replaced this. Each second it looks. It takes its empty blocks out of use, punches out copies in transit, and gives up second replicas, 16 GiB at a time. | An item's only copy stays, since to drop it costs a fetch. |
 | What of holes? | The root asks `SEEK_DATA` once for each stretch of a file that is 8 MiB short of its size. A chunk in a hole is not read, and is cached compressed. | A new kind of answer would have needed a branch in each reader. |
 
 A hole still takes a grant and a share of a `stat`. The last chunk of a file is always read: at first it was not, and a save then missed a writer's lock.

@@ -17,7 +17,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -107,7 +106,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, control, peers ne
 		return err
 	}
 	beat(func() { n.do(func() {}) })
-	go n.leaveDiskFree(local.Disk, local.DiskReserve)
+	go n.store.KeepToBudget(ctx, local.Disk, local.DiskReserve, func(bytes int64) {
+		n.do(func() { n.core.Replica.Shed(bytes, n.store.OnDisk) })
+	})
 	return n.run(control, peers)
 }
 
@@ -179,19 +180,6 @@ func (n *node) run(control, peers net.Listener) error {
 			n.do(n.core.Replica.Distrust)
 		case <-n.ctx.Done():
 			return nil
-		}
-	}
-}
-
-// leaveDiskFree has the job's own files come before the cache. But however much of the
-// disk those take, the cache may have about a quarter of the rest, which the job's input may need.
-func (n *node) leaveDiskFree(disk *os.File, reserve int64) {
-	for ; reserve > 0 && n.ctx.Err() == nil; time.Sleep(time.Second) {
-		const growth = 1 << 30 // until the next look
-		var file syscall.Stat_t
-		_ = syscall.Fstat(int(disk.Fd()), &file) // or else it counts as empty
-		if lacking := n.store.LeaveFree(disk, min(reserve, 3*file.Blocks*512+growth)); lacking > 0 {
-			n.do(func() { n.core.Replica.Shed(lacking) })
 		}
 	}
 }

@@ -13,12 +13,15 @@ import (
 	"kestrel.example/treecache/internal/cache/store"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/mounttable"
 )
 
 // Room is what a machine has for caches.
 type Room struct {
-	// Disk is the free space in the cache's directory, or 0 if that is not on a disk of its own.
-	Disk int64
+	// Free is the free space in the cache's directory. Disk is the same if that is on a disk of the machine's own, or else 0.
+	Free, Disk int64
+	// Remote names the type of the directory's file system, unless that is known to be the machine's own.
+	Remote string
 	// Memory is the most memory that the job may use.
 	Memory int64
 	// Shared says that the machine is not the job's own: it has less than half of the CPUs.
@@ -40,36 +43,53 @@ func RoomIn(dir string) (Room, error) {
 	medium := fstype.MediumOf(fs)
 	// A machine with no disk often runs from an overlay on tmpfs, which only its size gives away.
 	inMemory := medium.InMemory || medium.Overlay && int64(fs.Blocks)*fs.Bsize <= machineMemory
-	if !inMemory && !medium.NFS {
-		room.Disk = int64(fs.Bavail) * fs.Bsize
+	room.Free, room.Remote = int64(fs.Bavail)*fs.Bsize, medium.Remote
+	if mount, _ := mounttable.Holding(dir); mount != nil { // or else only its number tells
+		if room.Remote = cmp.Or(room.Remote, mount.FSType); fstype.Of(mount.FSType).Class == fstype.Local {
+			room.Remote = ""
+		}
+	}
+	if !inMemory && room.Remote == "" {
+		room.Disk = room.Free
 	}
 	return room, nil
+}
+
+// modest is the most that a default cache takes of RAM, or of the disk of a shared machine.
+const modest = 16 << 30
+
+// shareOf returns what each of so many nodes has of total, in whole mebibytes.
+func shareOf(total int64, nodes int) int64 { return max(store.MinSize, total/int64(nodes)>>20<<20) }
+
+// diskShare returns how much of the disk each of so many nodes takes by default.
+func (r Room) diskShare(nodes int) int64 {
+	if r.Shared {
+		return min(shareOf(r.Disk/2, nodes), modest)
+	}
+	return shareOf(r.Disk/2, nodes)
 }
 
 // CacheSize returns the default size of the cache of each of so many nodes, and how
 // much of it is memory. Together they take half of the free disk and a little memory
 // or, where that would be far less, an eighth of the job's memory.
 func (r Room) CacheSize(nodes int) (size, memory int64) {
-	const mebibyte, modest = 1 << 20, 16 << 30
-	share := func(total int64) int64 { return max(store.MinSize, total/int64(nodes)/mebibyte*mebibyte) }
-	disk, inMemory := share(r.Disk/2), min(share(r.Memory/8), modest)
+	disk, inMemory := r.diskShare(nodes), min(shareOf(r.Memory/8, nodes), modest)
 	if r.Disk == 0 || disk < inMemory/2 {
 		return inMemory, inMemory
-	}
-	if r.Shared {
-		disk = min(disk, modest)
 	}
 	least := int64(64 << 20)
 	if r.Memory < 2<<30 {
 		least /= 2
 	}
-	memory = min(max(share(r.Memory/32), least), max(1<<30, disk/store.MostPerMemory), disk)
+	memory = min(max(shareOf(r.Memory/32, nodes), least), max(1<<30, disk/store.MostPerMemory), disk)
 	return min(disk, memory*store.MostPerMemory), memory
 }
 
 // reserve returns how much of the disk is left for the job's own files, by caches of so many bytes in all.
-// That is a quarter of what was free, unless the user has asked for caches of over half.
-func (r Room) reserve(caches int64) int64 { return min(r.Disk/4, (r.Disk-caches)/2) }
+// That is a quarter of what was free, or as little as a sixteenth if the user has asked for caches of over half.
+func (r Room) reserve(caches int64) int64 {
+	return max(min(r.Free/4, (r.Free-caches)/2), r.Free/16, store.MinSize)
+}
 
 // CheckCacheSize refuses what no node would start with. Either may be 0, for the default.
 func CheckCacheSize(size, memory int64) error {
@@ -84,5 +104,14 @@ func CheckCacheSize(size, memory int64) error {
 // Sizes is CacheSize for a user who may have chosen either, and has left the rest at 0.
 func (r Room) Sizes(nodes int, size, memory int64) (int64, int64) {
 	usualSize, usualMemory := r.CacheSize(nodes)
-	return cmp.Or(size, max(usualSize, memory)), cmp.Or(memory, usualMemory)
+	switch {
+	case size == 0 && memory == 0:
+		return usualSize, usualMemory
+	case size == 0:
+		return max(memory, min(r.diskShare(nodes), memory*store.MostPerMemory)), memory
+	case r.Remote != "": // nothing is written there, so the whole cache is RAM
+		size = min(size, cmp.Or(memory, shareOf(r.Memory/2, nodes)))
+		return size, size
+	}
+	return size, cmp.Or(memory, usualMemory)
 }

@@ -130,10 +130,22 @@ func (k *Replica) Distrust() {
 	}
 }
 
-// Shed gives up so many bytes of copies, but no item's first.
-func (k *Replica) Shed(bytes int64) {
-	for c := k.room.victim(sole); c != nil && bytes > 0; c = k.room.victim(sole) {
-		bytes -= int64(k.room.giveWay(c))
+// Shed gives up so many bytes of the copies that are in the way, and has their items placed again.
+// It spares only the first two copies of an item that has no fetch left.
+func (k *Replica) Shed(bytes int64, inTheWay func(item.ID) bool) {
+	for rank := range spareVital {
+		for id, c := range k.room.queues[rank].All() {
+			if bytes <= 0 {
+				return
+			}
+			if !c.secured || !inTheWay(id) {
+				continue
+			}
+			bytes -= k.Cache.Footprint(c.size)
+			if k.room.giveUp(id); rank > surplus {
+				k.mend(c)
+			}
+		}
 	}
 }
 

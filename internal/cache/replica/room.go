@@ -250,7 +250,11 @@ func (r *room) reserve(o protocol.Offer) bool {
 		return false
 	}
 	for !r.fits(o.Size, surplus) {
-		r.giveWay(r.victim(rankCount))
+		victim := r.victim(outranks(o))
+		if victim == nil { // the disk's budget has just fallen
+			return false
+		}
+		r.giveWay(victim)
 	}
 	r.put(&kept{id: o.ID, size: o.Size, after: o.Holder, stake: o.Stake, piece: o.Piece}, rankOf(o))
 	return true

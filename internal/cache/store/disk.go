@@ -60,14 +60,15 @@ type disk struct {
 	lateReads, lateWrites atomic.Int32
 	// slowCalls counts those that have outlasted busyAfter.
 	slowCalls atomic.Int32
-	// refused counts the blocks that were empty when a write last failed, and have not been filled since.
-	refused atomic.Int64
-	// ceded holds the blocks that LeaveFree has taken out of use.
+	// failed counts the blocks that were empty when a write last failed, other than for lack of room, and have not been filled since.
+	failed   atomic.Int64
+	refusals chan refusal
+	// ceded holds the blocks that are out of use, to keep to the budget. The Store's lock guards it.
 	ceded []uint32
 }
 
 func (d *disk) init(file *os.File) {
-	d.reads, d.complain.Interval = make(chan struct{}, maxReads), time.Minute
+	d.reads, d.refusals, d.complain.Interval = make(chan struct{}, maxReads), make(chan refusal, 1), time.Minute
 	d.allocate = func(_, _ int64) {}
 	if file == nil {
 		return
@@ -283,13 +284,14 @@ func (s *Store) goesDirect(a *account) bool {
 // taken, the segment has been evicted, and the write is void.
 func (s *Store) save(a *account, block uint32) error {
 	t, direct, allocate := &s.tiers[onDisk], s.goesDirect(a), uint32(0)
-	if direct && block > s.disk.allocated {
+	if direct && block > s.disk.allocated && len(s.disk.ceded) == 0 {
 		allocate = min(extent, uint32(len(t.owners))-block+1)
 		s.disk.allocated = block + allocate - 1
 	}
 	a.saving, a.direct = true, direct
 	bytes, file := s.frame(a.places[inMemory].Load())[:a.pages()], s.disk.way(a)
 	s.mu.Unlock()
+	began := time.Now()
 	err := s.disk.do(func(p []byte, off int64) (int, error) {
 		if allocate > 0 {
 			s.disk.allocate(off, int64(allocate)*segmentSize)
@@ -303,18 +305,18 @@ func (s *Store) save(a *account, block uint32) error {
 	} else {
 		t.free = append(t.free, block)
 	}
-	if empty := int64(len(t.free)); err != nil || empty < s.disk.refused.Load() {
-		s.disk.refused.Store(empty)
+	if empty := int64(len(t.free)); err != nil && !s.disk.noteRefusal(err, began) || empty < s.disk.failed.Load() {
+		s.disk.failed.Store(empty)
 	}
 	return err
 }
 
-// Room is Capacity, less what the disk has failed to take, or has been left to others.
+// Room is Capacity, less what the disk has failed to take, or is beyond the budget.
 func (s *Store) Room() int64 {
 	if s.disk.file == nil {
 		return s.Memory()
 	}
-	return s.Capacity() - max(s.disk.refused.Load(), s.tiers[onDisk].ceded.Load())*segmentSize
+	return s.Capacity() - max(s.disk.failed.Load(), s.tiers[onDisk].barred.Load())*segmentSize
 }
 
 // Settle waits while last copies come faster than a working disk takes them, for

@@ -73,8 +73,8 @@ type tier struct {
 	medium medium
 	owners []*account // by place, less 1
 	free   []uint32   // a stack
-	// ceded counts the places that have been left to other users of the disk. It may be read without the Store's lock.
-	ceded atomic.Int64
+	// barred counts the places that are beyond its budget. It may be read without the Store's lock.
+	barred atomic.Int64
 	// members holds the owners of each worth, in no order.
 	members [classes][]*account
 	held    int // owners that must keep their places
@@ -82,7 +82,7 @@ type tier struct {
 }
 
 // size is how many places it may use.
-func (t *tier) size() int { return len(t.owners) - int(t.ceded.Load()) }
+func (t *tier) size() int { return len(t.owners) - int(t.barred.Load()) }
 
 // taken is how many places a class has.
 func (t *tier) taken(class Class) int { return len(t.members[class]) }

@@ -21,14 +21,13 @@ func checkSpace(o Options) Finding {
 	if err == nil {
 		err = unix.Statfs(dir, &fs)
 	}
-	medium := fstype.MediumOf(fs)
 	switch {
 	case err != nil:
 		return t.Fail(err, chooseTmpDir)
 	case unix.Access(dir, unix.W_OK|unix.X_OK) != nil:
 		return t.Fail(fmt.Sprintf("you cannot write in %q", dir), chooseTmpDir)
-	case medium.Remote != "":
-		return t.Fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, medium.Remote), chooseTmpDir)
+	case room.Remote != "":
+		return t.Fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, room.Remote), chooseTmpDir)
 	case fs.Flags&unix.ST_NOEXEC != 0:
 		return t.Fail(fmt.Sprintf("%q is mounted noexec, and each node runs its copy of treecache from there", dir), chooseTmpDir)
 	case fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < programRoom:
@@ -36,7 +35,7 @@ func checkSpace(o Options) Finding {
 	}
 	size, memory := room.Sizes(1, o.CacheSize, o.CacheMemory)
 	disk := "has " + humanize.IBytes(uint64(room.Disk)) + " of free disk"
-	if medium.InMemory {
+	if fstype.MediumOf(fs).InMemory {
 		disk = "is in memory"
 	}
 	return t.OK("%q %s; the default cache is %s, of which %s counts against the job's RAM",

@@ -8,8 +8,8 @@ type Medium struct {
 	Remote string
 	// InMemory says that it has no disk, and Pipes that it holds the pipes that have no name.
 	InMemory, Pipes bool
-	// NFS and Overlay are as in Traits.
-	NFS, Overlay bool
+	// Overlay is as in Traits.
+	Overlay bool
 }
 
 var media = map[int64]Medium{
@@ -17,7 +17,7 @@ var media = map[int64]Medium{
 	unix.RAMFS_MAGIC:           {InMemory: true},
 	unix.PIPEFS_MAGIC:          {Pipes: true},
 	unix.OVERLAYFS_SUPER_MAGIC: {Overlay: true},
-	unix.NFS_SUPER_MAGIC:       {Remote: "NFS", NFS: true},
+	unix.NFS_SUPER_MAGIC:       {Remote: "NFS"},
 	unix.CEPH_SUPER_MAGIC:      {Remote: "CephFS"},
 	unix.FUSE_SUPER_MAGIC:      {Remote: "FUSE"},
 	0x0BD00BD0:                 {Remote: "Lustre"},

@@ -4,10 +4,12 @@ package mounttable
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"os"
 	"runtime"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 )
 
 // Read returns this thread's mounts that pass filter, which may be nil.
@@ -15,6 +17,27 @@ func Read(filter mountinfo.FilterFunc) ([]*mountinfo.Info, error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	return Of("/proc/thread-self", filter)
+}
+
+// Holding returns the mount that holds a path, or nil if the table has no row for it, as in a chroot.
+func Holding(path string) (*mountinfo.Info, error) {
+	file, err := os.OpenFile(path, unix.O_PATH, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	facts, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", file.Fd()))
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := Read(func(m *mountinfo.Info) (skip, stop bool) {
+		found := bytes.Contains(facts, fmt.Appendf(nil, "\nmnt_id:\t%d\n", m.ID))
+		return !found, found
+	})
+	if len(mounts) == 0 {
+		return nil, err
+	}
+	return mounts[0], nil
 }
 
 // Of is Read for the process or thread that has a directory in /proc.

@@ -1,0 +1,169 @@
+package store
+
+// This file has the job's own files come before the cache's. See journal/disk-budget.md.
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+const (
+	// fastestWriter is how many bytes a job may write in a second. The cache looks at the disk before such a job could fill it.
+	fastestWriter = 4 << 30
+	// soonestLook and latestLook bound the time between looks.
+	soonestLook, latestLook = 50 * time.Millisecond, time.Second
+	// mostAtOnce is how much is given up at one look, or the node would pause for long.
+	mostAtOnce = 16 << 30
+	// fullFor is how long ENOSPC counts against statfs. The disk may have been full only for an instant.
+	fullFor = time.Minute
+)
+
+// A usage is what one look at the disk shows, in bytes.
+type usage struct{ own, free int64 }
+
+func usageOf(file *os.File) (usage, error) {
+	var fs unix.Statfs_t
+	var stat unix.Stat_t
+	err := errors.Join(unix.Fstat(int(file.Fd()), &stat), unix.Fstatfs(int(file.Fd()), &fs))
+	return usage{own: stat.Blocks * 512, free: int64(fs.Bavail) * fs.Bsize}, err
+}
+
+// A refusal is a write for which the disk had no room.
+type refusal struct {
+	began time.Time
+	quota bool
+}
+
+// A budget says how large the cache's file may be.
+type budget struct {
+	// reserve is what the cache leaves free, and most the most room that it has seen.
+	reserve, most int64
+	// withheld is what statfs called free when a write was last refused. Unless a quota refused it, that counts only until a time.
+	withheld int64
+	until    time.Time
+}
+
+func (b *budget) refuse(r refusal, u usage) {
+	if b.withheld, b.until = u.free, r.began.Add(fullFor); r.quota {
+		b.until = time.Time{}
+	}
+}
+
+// allow returns the file's greatest size, and the room that the job's files leave for it and for their own growth.
+// However much those take, the cache may have about a quarter of that room, which the job's input may need.
+func (b *budget) allow(u usage, now time.Time) (size, room int64) {
+	const margin = 256 << 20 // more than the fastest writer takes between two looks
+	if !b.until.IsZero() && now.After(b.until) {
+		b.withheld = 0
+	}
+	b.most = max(b.most, u.own+u.free)
+	room, reserve := u.own+u.free-b.withheld, b.reserve
+	if b.withheld > 0 { // the reserve was planned for a larger disk
+		reserve = min(reserve, (b.most-b.withheld)/2)
+	}
+	return max(room-reserve, (room-margin)/4, 0), room
+}
+
+// KeepToBudget fits the cache's file, which may be nil, to the room on its disk until ctx ends. It leaves reserve
+// bytes free. While last copies are in the way, it asks shed to lower so many bytes of those that are OnDisk.
+func (s *Store) KeepToBudget(ctx context.Context, file *os.File, reserve int64, shed func(bytes int64)) {
+	if file == nil {
+		s.resize(0)
+		return
+	}
+	b, gaveBack := budget{reserve: reserve}, time.Time{}
+	for wait := time.Duration(0); ; {
+		var refused refusal
+		select {
+		case <-ctx.Done():
+			return
+		case refused = <-s.disk.refusals:
+		case <-time.After(wait):
+		}
+		u, err := usageOf(file)
+		if wait = latestLook; err != nil {
+			continue
+		}
+		if refused.began.After(gaveBack) { // or else what is free now was not then
+			b.refuse(refused, u)
+		}
+		size, room := b.allow(u, time.Now())
+		blocks, excess := s.resize(size)
+		if excess > 0 {
+			shed(min(excess, mostAtOnce))
+			more, _ := s.resize(size)
+			blocks = append(blocks, more...)
+		}
+		if len(blocks) > 0 {
+			punch(file, blocks)
+			gaveBack = time.Now()
+		}
+		if u.own > 0 && (excess == 0 || len(blocks) > 0) { // so it has something to give
+			wait = max(soonestLook, time.Duration(min(room-u.own, fastestWriter))*latestLook/fastestWriter)
+		}
+	}
+}
+
+// resize sets the disk's budget. It returns the blocks that it has taken out of use, which were empty
+// or in transit, and by how many bytes the rest exceed the budget.
+func (s *Store) resize(size int64) (blocks []uint32, excess int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t, d := &s.tiers[onDisk], &s.disk
+	owed := max(len(t.owners)-int(size/segmentSize), 0)
+	t.barred.Store(int64(owed))
+	if len(d.ceded) > owed {
+		t.free, d.ceded = append(t.free, d.ceded[owed:]...), d.ceded[:owed]
+		s.startSaving()
+	}
+	wanted := owed - len(d.ceded)
+	enough := min(wanted, len(t.free)+mostAtOnce/segmentSize)
+	for at := t.taken(Transit) - 1; at >= 0 && len(t.free) < enough; at-- {
+		if a := t.members[Transit][at]; a.holds == 0 {
+			s.vacate(a, t)
+		}
+	}
+	blocks = slices.Clone(t.free[:min(wanted, len(t.free))])
+	t.free, d.ceded = t.free[len(blocks):], append(d.ceded, blocks...)
+	return blocks, int64(max(t.taken(Last)-t.size(), 0)) * segmentSize
+}
+
+// punch frees blocks of a file. Where it cannot, the file only stops growing.
+func punch(file *os.File, blocks []uint32) {
+	slices.Sort(blocks)
+	for len(blocks) > 0 {
+		run := 1
+		for run < len(blocks) && blocks[run] == blocks[run-1]+1 {
+			run++
+		}
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(blocks[0]-1)*segmentSize, int64(run)*segmentSize)
+		blocks = blocks[run:]
+	}
+}
+
+// noteRefusal reports whether a write failed for lack of room, and if so tells KeepToBudget.
+func (d *disk) noteRefusal(err error, began time.Time) bool {
+	quota := errors.Is(err, unix.EDQUOT)
+	if !quota && !errors.Is(err, unix.ENOSPC) {
+		return false
+	}
+	select {
+	case d.refusals <- refusal{began, quota}:
+	default:
+	}
+	return true
+}
+
+// OnDisk reports whether any of a copy takes room on the disk.
+func (s *Store) OnDisk(id item.ID) bool {
+	row, _ := s.index.find(id)
+	first, last := s.home(row)
+	return first != nil && first.places[onDisk].Load()|last.places[onDisk].Load() != 0
+}
