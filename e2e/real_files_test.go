@@ -15,20 +15,71 @@ const copiedVenv = `mkdir -p base/bin base/lib base/conda-meta venv/bin
 	ln -s $PWD/base/bin/python3 venv/bin; echo "home = $PWD/base/bin" >venv/pyvenv.cfg
 `
 
+// toolsOnPath adds to copiedVenv what usesOfPath finds.
+const toolsOnPath = copiedVenv + `cp /bin/bash base/bin; mkdir base/share; echo table >base/share/data
+printf '#!%s\nout = open(__import__("sys").argv[1], "w")\ndef keep(): pass\nout.write("written")\n' $PWD/venv/bin/python3 >venv/bin/tool
+printf '#!%s\nGRID=fine\n' $PWD/base/bin/bash >base/bin/settings.sh
+chmod +x venv/bin/tool base/bin/settings.sh
+`
+
+// usesOfPath is given the directory of toolsOnPath, the venv's Python and a directory for output. It prints whatPathHas.
+const (
+	usesOfPath = `cmp $(which tool) $0/venv/bin/tool && cmp $(dirname $1)/tool $0/venv/bin/tool && echo same
+python3 $(which tool) $2/out; cat $2/out; echo
+cat $(dirname $(readlink -f $(which settings.sh)))/../share/data
+. settings.sh; echo $GRID
+`
+	whatPathHas = "same\nwritten\ntable\nfine\n"
+	runsShell   = `import os, sys; os.execvp("sh", ["sh", "-c", *sys.argv[1:3], sys.executable, sys.argv[3]])`
+)
+
 func TestASearchOfPathFindsTheRealFile(t *testing.T) {
 	t.Parallel()
 	top := t.TempDir()
-	shell(t, top, copiedVenv+`cp /bin/bash base/bin; mkdir base/share; echo table >base/share/data
-		printf '#!%s\nout = open(__import__("sys").argv[1], "w")\ndef keep(): pass\nout.write("written")\n' $PWD/venv/bin/python3 >venv/bin/tool
-		printf '#!%s\nGRID=fine\n' $PWD/base/bin/bash >base/bin/settings.sh
-		chmod +x venv/bin/tool base/bin/settings.sh`)
-	const script = `cmp $(which tool) $0/venv/bin/tool && cmp $(dirname $1)/tool $0/venv/bin/tool && echo same
-		python3 $(which tool) $2/out; cat $2/out; echo
-		cat $(dirname $(readlink -f $(which settings.sh)))/../share/data
-		. settings.sh; echo $GRID`
+	shell(t, top, toolsOnPath)
 	r := startProgram(t, "env", "PATH="+top+"/venv/bin:"+top+"/base/bin:/usr/bin:/bin", treecachePath, "local", "--nodes", "1", "--software", top, "--",
-		"python3", "-c", `import os, sys; os.execvp("sh", ["sh", "-c", *sys.argv[1:3], sys.executable, sys.argv[3]])`, script, top, t.TempDir()).wait(t)
-	assert.Equal(t, "same\nwritten\ntable\nfine\n", r.ok(t))
+		"python3", "-c", runsShell, usesOfPath, top, t.TempDir()).wait(t)
+	assert.Equal(t, whatPathHas, r.ok(t))
+}
+
+// The user has two groups, so only the prefix serves the snapshots.
+func TestASearchOfPathFindsTheRealFileInAFrozenJob(t *testing.T) {
+	c := inCentre(t, `mkdir fs; install -d -o scientist backing/me; bindfs backing fs; cd fs/me
+cat >/shared/uses <<'END'
+`+usesOfPath+`cat $(dirname $(which settings.sh))/../share/data
+show; exec-form; by-sbang; $(realpath $(which show))
+python3 -c 'import release; print(release.version)'
+python3 /shared/hidden.py $2/hidden; cat $2/hidden
+END
+cat >/shared/hidden.py <<'END'
+import ctypes, os, runpy, shutil, subprocess
+ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE, after which /proc shows none of its calls
+print(open(os.path.dirname(os.path.realpath(shutil.which("settings.sh"))) + "/../share/data").read(), end="", flush=True)
+exec(open(shutil.which("tool")).read())
+subprocess.run("show")
+END
+as-user bash -e <<'END'
+`+toolsOnPath+`library=base/lib/$(ls base/lib); system=$(readlink $library); rm $library; mkdir $library; ln -s $system/* $library
+long=$(printf 'python%0120d' 3); ln -s python3 venv/bin/$long
+script() { printf '%s\n' "${@:2}" 'import release; print(release.version)' >venv/bin/$1; chmod +x venv/bin/$1; }
+script show "#!$PWD/venv/bin/python3"
+script exec-form '#!/bin/sh' "'''exec' $PWD/venv/bin/$long \"\$0\" \"\$@\"" "' '''"
+script by-sbang "#!/bin/sh $PWD/sbang" "#!$PWD/venv/bin/python3"
+echo 'exec $(sed -n "2s/^#!//p" $1) "$@"' >sbang
+export PATH=$PWD/venv/bin:$PWD/base/bin:$PATH VIRTUAL_ENV=$PWD/venv TREECACHE_MEMORY=$PWD/cache PYTHONDONTWRITEBYTECODE=1
+echo 'version = 1' >$library/release.py
+cat >job <<'JOB'
+#!/bin/bash
+treecache run -q -- srun python3 -c '`+runsShell+`' "$(</shared/uses)" $PWD $PWD
+treecache run -q -- srun xargs -a /dev/null $PWD/venv/bin/python3 -c 'import release; print(release.version)'
+treecache run -q -- srun by-sbang
+JOB
+job=$(treecache submit -- sbatch --parsable --hold --output=log --error=errors job)
+echo 'version = 22' >$library/release.py
+scontrol release $job
+END
+await idle; cat log; cat errors >&2; cd /shared; umount --lazy fs`)
+	assert.Equal(t, whatPathHas+"table\n1\n1\n1\n1\n1\ntable\n1\nwritten1\n1\n", c.stdout, c.stderr)
 }
 
 func TestAProgramThatCanOnlyBeExecutedIsNeverPassedOver(t *testing.T) {

@@ -23,6 +23,10 @@ var (
 	// interpreterLine matches a script's interpreter and its one argument. Where the path might
 	// be too long for the kernel, or has a space, pip and conda have the shell start it.
 	interpreterLine = regexp.MustCompile(`^#!(?:/bin/sh\n'''exec')?[ \t]*(?:["'](/[^"'\\\n]+)["']|(/[^\s"'\\]+))(?:[ \t]+([\w.-]+))?[ \t]*(?:"\$0" "\$@".*)?\n`)
+	// sbangLine matches how Spack starts a script whose #! line is too long. That line comes second, as a comment of the script's language.
+	sbangLine = regexp.MustCompile(`^#![^\n]*[/ ]sbang\n(?:#|--|//)!`)
+	// skipsToOwnLine matches the interpreters that obey a first line which does not name them, unless they are given -x.
+	skipsToOwnLine = regexp.MustCompile(`/(perl|ruby)[\d.]*$`)
 )
 
 // A Program is what a rank's command line, and its program's #! line, say about what it runs.
@@ -144,6 +148,12 @@ func (p Program) Runs() string { return cmp.Or(p.Interpreter, p.File) }
 
 // InterpreterOf returns what the #! line at the head of a script names, or "".
 func InterpreterOf(head string) (path, argument string) {
+	if first := sbangLine.FindString(head); first != "" {
+		if path, argument = InterpreterOf("#!" + head[len(first):]); skipsToOwnLine.MatchString(path) {
+			argument = "-x"
+		}
+		return path, argument
+	}
 	if line := interpreterLine.FindStringSubmatch(head); line != nil {
 		return line[1] + line[2], line[3]
 	}

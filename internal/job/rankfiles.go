@@ -3,9 +3,7 @@ package job
 import (
 	"bytes"
 	"encoding/gob"
-	"fmt"
 	"os"
-	"slices"
 )
 
 const (
@@ -20,16 +18,6 @@ const (
 
 // Renamed returns a symlink with that name to a program. Both paths follow the prefix.
 func Renamed(program, name string) string { return NamesDir + program + NamesDir + "/" + name }
-
-// CommandsDir returns the directory below the prefix that goes before bin on a rank's PATH, or "". An environment
-// has one if only the prefix serves its snapshot, so that the commands which a rank starts by name stay in that.
-func (m Relocation) CommandsDir(bin string) string {
-	at := slices.IndexFunc(m.Environments, func(e Environment) bool { return e.Path+"/bin" == bin && WithinAny(e.Real+"/bin", m.Saved) })
-	if at < 0 {
-		return ""
-	}
-	return fmt.Sprint(RankDir, "/", at)
-}
 
 // Submitters returns the programs by which this process's scheduler, if it has one, hands a rank's environment to a later job.
 func Submitters() (names []string) {
@@ -52,8 +40,7 @@ const MovedVariable = "TREECACHE_MOVED"
 // runs the real program.
 const submitShim = `#!/bin/bash
 treecache_prefix=${0%/*/*} PATH=$PATH:
-shopt -s extglob
-PATH=${PATH//"${0%/*}"?(/+([0-9])):} PATH=${PATH%:}
+PATH=${PATH//"${0%/*}":} PATH=${PATH%:}
 treecache_plain() { treecache_text=${1//"$treecache_prefix` + ScriptsDir + `"} treecache_text=${treecache_text//"$treecache_prefix"}; }
 if [[ $PWD == "$treecache_prefix"* ]]; then treecache_plain "$PWD/"; cd -- "$treecache_text" || exit; fi
 for treecache_name in $(compgen -e); do

@@ -116,6 +116,20 @@ func (m Relocation) Relocates(path string, p Program) bool {
 	return ok && !WithinAny(path, m.Except) && (tree.Kind == Project || p.File != "" && !p.Shell && !p.Installer)
 }
 
+// StartsInTwin reports whether bin is that of an environment whose snapshot only the prefix serves. Its
+// programs are then started from ScriptsDir, where they do not lead back to storage.
+func (m Relocation) StartsInTwin(bin string) bool {
+	return slices.ContainsFunc(m.Environments, func(e Environment) bool { return e.Path+"/bin" == bin && WithinAny(e.Real+"/bin", m.Saved) })
+}
+
+// Entrance returns what must follow the prefix in place of an absolute path that is relocated.
+func (m Relocation) Entrance(path string) string {
+	if clean := filepath.Clean(path); m.StartsInTwin(clean) || m.StartsInTwin(filepath.Dir(clean)) {
+		return ScriptsDir + path
+	}
+	return path
+}
+
 // Dirs returns all directories that may be reached by the prefix.
 func (m Relocation) Dirs() (dirs []string) {
 	for _, t := range m.Trees {

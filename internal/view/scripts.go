@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"path"
 	"regexp"
 	"slices"
@@ -15,27 +16,29 @@ import (
 
 // WithScripts returns root with job.RankDir, job.NamesDir and job.ScriptsDir in it, which are not listed.
 //
-// A venv names its base by an absolute path, which leads out of the prefix, and ranks must see that
-// file's exact bytes. So ScriptsDir has the directories that lead to each such venv, and in them:
+// A venv names its base by an absolute path, as a script does its interpreter. Those lead out of the prefix, and ranks must see
+// those files' exact bytes. So ScriptsDir has the directories that lead to each environment that needs a twin, and in them:
 //
-//   - another venv whose base has the prefix, and whose other names are symlinks to the venv's
-//   - for what lies around a venv, symlinks to it, since programs find their project from sys.prefix
+//   - the twin, whose names are symlinks to the environment's. But a venv's base has the prefix there, and scripts may be Startable
+//   - for what lies around it, symlinks to that, since programs find their project from sys.prefix
 //
-// A rank's interpreter is run from there. It is never on PATH, where only real files may be found.
+// A venv's interpreter is run from there. A twin is on PATH only if nothing but the prefix serves its snapshot.
 func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 	rankDir := withUnlisted{madeDir{root, relocation.RankFiles()}, map[string]Node{}}
 	top := withUnlisted{root, map[string]Node{job.RankDir: rankDir, job.NamesDir: naming{root, job.NamesDir}}}
-	m := &mirrored{prefix: prefix, dirs: relocation.Dirs()}
+	m := &mirrored{root: root, prefix: prefix, relocation: relocation, dirs: relocation.Dirs()}
 	for _, e := range relocation.Environments {
 		if e.HasBase {
 			m.venvs = append(m.venvs, e.Path)
 		}
-		if dir := relocation.CommandsDir(e.Path + "/bin"); dir != "" {
-			rankDir.dirs["/"+path.Base(dir)] = commands{madeDir{Node: root}, prefix, e}
+		if e.HasBase || relocation.StartsInTwin(e.Path+"/bin") {
+			rankDir.dirs[fmt.Sprint("/", len(m.twins))] = shortNames{madeDir{Node: root}, prefix + job.ScriptsDir + e.Path + "/bin"}
+			m.twins = append(m.twins, e.Path)
 		}
 	}
-	if len(m.venvs) > 0 {
+	if len(m.twins) > 0 {
 		top.dirs[job.ScriptsDir] = &mirror{root, "/", m}
+		rankDir.dirs["/"+path.Base(startersDir)] = starters{&mirror{root, "/", m}}
 	} else if relocation.SitePrefix { // an earlier job may have saved the path of its interpreter
 		top.dirs[job.ScriptsDir] = (&mirror{root, "/", m}).link("/", true)
 	}
@@ -80,16 +83,18 @@ type mirror struct {
 
 // mirrored is what all mirrors share.
 type mirrored struct {
-	prefix string
-	// dirs are the relocated trees, and venvs those of them whose base is one too.
-	dirs, venvs []string
+	root       Node
+	prefix     string
+	relocation job.Relocation
+	// dirs are the relocated trees, twins the environments that have one, and venvs those of them whose base is relocated too.
+	dirs, twins, venvs []string
 }
 
-func (m *mirrored) isVenvBin(dir string) bool {
-	return path.Base(dir) == "bin" && slices.Contains(m.venvs, path.Dir(dir))
+func (m *mirrored) isTwinsBin(dir string) bool {
+	return path.Base(dir) == "bin" && slices.Contains(m.twins, path.Dir(dir))
 }
 
-func (m *mirror) inVenv() bool { return slices.Contains(m.venvs, m.path) || m.isVenvBin(m.path) }
+func (m *mirror) inTwin() bool { return slices.Contains(m.twins, m.path) || m.isTwinsBin(m.path) }
 
 // Entry differs from the real directory's, or uv would take that for a repeat on PATH, and skip it.
 func (m *mirror) Entry() item.Entry {
@@ -114,13 +119,18 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 	file := path.Join(m.path, name)
 	inTree := job.WithinAny(file, m.dirs)
 	child, err := m.Node.Lookup(ctx, name)
-	if err != nil && (inTree || job.Holds(file, m.venvs...) || !item.IsRefusal(err)) {
+	if err != nil && (inTree || job.Holds(file, m.twins...) || !item.IsRefusal(err)) {
 		return nil, err
 	} else if err != nil {
 		return m.link(file, false), nil // storage may have it by now, or be about to
 	}
+	if m.relocation.StartsInTwin(m.path) {
+		if script, err := m.startable(ctx, file, child); script != nil || err != nil {
+			return script, err
+		}
+	}
 	switch e := child.Entry(); {
-	case e.IsDir() && (job.Holds(file, m.venvs...) || m.isVenvBin(file)):
+	case e.IsDir() && (job.Holds(file, m.twins...) || m.isTwinsBin(file)):
 		return &mirror{child, file, m.mirrored}, nil
 	case e.IsFile() && name == "pyvenv.cfg" && slices.Contains(m.venvs, m.path):
 		config := make([]byte, min(e.Size, item.ChunkSize))
@@ -130,13 +140,13 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 		text := homeLine.ReplaceAllLiteralString(string(config), "home = "+m.prefix)
 		e.Size, e.Ino = int64(len(text)), ^e.Ino
 		return made{child, e, text}, nil
-	case isInnerLink(e) && !m.inVenv(): // which may be on the way to one
+	case isInnerLink(e) && !m.inTwin(): // which may be on the way to one
 		if e.Shared {
 			e.Target = job.ScriptsDir + e.Target
 		}
 		return made{Node: child, entry: e}, nil
 	}
-	return m.link(file, inTree || m.inVenv()), nil
+	return m.link(file, inTree || m.inTwin()), nil
 }
 
 // isInnerLink reports whether e is a symlink that stays under the prefix.

@@ -23,7 +23,7 @@ func (d failingDir) Lookup(context.Context, string) (Node, error) { return nil, 
 func TestAFaultBesideAVenvIsNotTakenForALinkToStorage(t *testing.T) {
 	lookUp := func(err error) (Node, error) {
 		venvs := []string{"/project/venv"}
-		project := &mirror{failingDir{err: err}, "/project", &mirrored{dirs: venvs, venvs: venvs}}
+		project := &mirror{failingDir{err: err}, "/project", &mirrored{dirs: venvs, twins: venvs}}
 		return project.Lookup(t.Context(), "current")
 	}
 	fault := errors.New("no answer")

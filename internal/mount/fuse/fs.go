@@ -104,6 +104,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	w.Name = name
 	byRank := !w.ByWarmer
 	child, err := dir.lookUp(w, name)
+	script, startable := child.(view.Startable)
+	if startable {
+		child = fs.scriptFor(w.Caller, script)
+	}
 	var found item.Entry
 	plain := child
 	if err == nil {
@@ -129,7 +133,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		if err != nil {
 			return fs.fail(w, err)
 		}
-		if !byAll || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
+		if !byAll || startable || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
 			out.EntryValid = 0
 		}
 		out.NodeId = fs.inodes.hold(dir, name, child)

@@ -218,7 +218,7 @@ func (m *relocator) saved(word string) string {
 	}
 	whole := m.spelledOut(word[at:])
 	if path := filepath.Clean(whole); job.WithinAny(path, m.Saved) && m.Relocates(path, m.program) && word[:at] != "PWD=" {
-		return word[:at] + m.prefix + whole
+		return word[:at] + m.prefix + m.Entrance(whole)
 	}
 	return word
 }
@@ -248,10 +248,7 @@ func (m *relocator) setting(setting string) string {
 		// A relative entry follows each process's own directory, and so stays, unless only the prefix leads to what was saved there.
 		if absolute := filepath.IsAbs(dir); absolute || name == "PYTHONPATH" && dir != "" && len(m.Saved) > 0 {
 			if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) && (absolute || job.WithinAny(full, m.Saved)) {
-				dir = m.prefix + full
-				if commands := m.CommandsDir(full); commands != "" && name == "PATH" {
-					dirs = append(dirs, m.prefix+commands)
-				}
+				dir = m.prefix + m.Entrance(full)
 			}
 		}
 		dirs = append(dirs, dir)
@@ -263,13 +260,11 @@ func (m *relocator) setting(setting string) string {
 // relocated what this one cannot, so that is undone.
 func (m *relocator) plainDirs(searchPath string) (dirs []string) {
 	for dir := range strings.SplitSeq(searchPath, ":") {
-		plain := strings.TrimPrefix(dir, m.prefix)
+		plain := strings.TrimPrefix(strings.TrimPrefix(dir, m.prefix), job.ScriptsDir)
 		if _, ours := job.TreeOf(filepath.Clean(plain), m.Trees); ours {
 			dir = plain
 		}
-		if filepath.Dir(plain) != job.RankDir { // which is a CommandsDir
-			dirs = append(dirs, dir)
-		}
+		dirs = append(dirs, dir)
 	}
 	return dirs
 }
