@@ -62,8 +62,8 @@ func (w *walk) isHeadStart(key item.Key) bool {
 // all ranks read the same small part. Saved input stands as its snapshot's file.
 func (r *Root) inputs() (paths []string) {
 	for _, name := range r.Spec.Paths {
-		p, d, err := r.resolve(name)
-		if err != nil || r.Spec.Saved(p) || slices.ContainsFunc(r.Spec.Software, func(top string) bool { return job.Within(p, top) }) {
+		p, d, err := r.resolveLive(name)
+		if err != nil || slices.ContainsFunc(r.Spec.Software, func(top string) bool { return job.Within(p, top) }) {
 			continue
 		}
 		if !d.has("conda-meta") && !d.has("pyvenv.cfg") {

@@ -21,9 +21,9 @@ func (r *Root) preload() error {
 	}
 	w := &walk{root: r, required: true, goesOn: func(p progress) bool { return p.found <= r.preloadRoom() }}
 	for _, p := range r.Spec.Preloads {
-		resolved, _, err := r.resolve(p)
+		resolved, err := r.resolve(p)
 		if i := slices.IndexFunc(r.Spec.SavedDirs, func(dir string) bool { return job.Within(p, dir) }); i >= 0 && errors.Is(err, syscall.ENOENT) {
-			resolved, _, err = r.resolve(r.Spec.Snapshots[i]) // which alone still has it
+			resolved, err = r.resolve(r.Spec.Snapshots[i]) // which alone still has it
 		}
 		if err != nil {
 			return fmt.Errorf("--preload %q: %w", p, err)

@@ -74,7 +74,7 @@ func (r *Root) environments() (tops []string) {
 		tops = append(tops, e.Dirs...)
 	}
 	for _, dir := range cached {
-		if p, d, err := r.resolve(dir); err == nil && !r.Spec.Saved(p) && isEnvironment(d) {
+		if _, d, err := r.resolveLive(dir); err == nil && isEnvironment(d) {
 			tops = append(tops, dir)
 		}
 	}

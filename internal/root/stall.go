@@ -69,12 +69,27 @@ func (r *Root) isBroken(f *fetch) bool {
 	return struck && f.urgency == item.Idle && strikes.(*atomic.Int64).Load() >= mostStrikes
 }
 
-// resolve returns the real path of one that the job names, and its directory, which is nil in a saved tree.
-func (r *Root) resolve(name string) (p string, d *directory, err error) {
+// resolve returns the real path of one that the job names.
+func (r *Root) resolve(name string) (p string, err error) {
+	if p, _, err = r.resolveLive(name); errors.Is(err, errSaved) {
+		return p, nil
+	}
+	return p, err
+}
+
+// errSaved says that a path lies in a saved tree, of which the root has no directories.
+var errSaved = errors.New("it is served from a snapshot")
+
+// resolveLive is resolve for a directory on storage, which it also returns.
+func (r *Root) resolveLive(name string) (p string, d *directory, err error) {
 	for again := true; again; again = r.pauseToRetry(err) {
-		if p, err = r.items(item.Ahead).realPath(r.ctx, name); err == nil && !r.Spec.Saved(p) {
-			d, err = r.items(item.Ahead).directory(r.ctx, p)
+		if p, err = r.items(item.Ahead).realPath(r.ctx, name); err != nil {
+			continue
 		}
+		if r.Spec.Saved(p) {
+			return p, nil, errSaved
+		}
+		d, err = r.items(item.Ahead).directory(r.ctx, p)
 	}
 	return p, d, err
 }
