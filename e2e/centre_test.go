@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,7 @@ type centre struct {
 // inCentre runs script as root on the login node of a real Slurm cluster, where
 // /shared/storage/env/data holds "cached". The script must leave nothing behind.
 // The quirks are the words of that program's CENTRE, or its other variables as NAME=value. With NODES=COUNT, nodes after n4 share the login node's mount of storage.
+// LASTS=DURATION adds to the time that the script may take.
 func inCentre(t *testing.T, script string, quirks ...string) centre {
 	t.Helper()
 	needRoot(t)
@@ -95,20 +97,30 @@ func runCentre(t *testing.T, script string, quirks []string) centre {
 	startProgram(t, "install", "-Dt", c.shared+"/bin", treecachePath, standinPath).wait(t).ok(t)
 
 	script = spoiling + centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
-	settings, nodes := []string{"CENTRE="}, "4"
+	settings, nodes, lasts := []string{"CENTRE="}, "4", time.Duration(0)
 	if strings.HasPrefix(t.Name(), withInstallation) {
 		settings[0] += "treecache"
 	}
 	for _, quirk := range quirks {
 		if count, isCount := strings.CutPrefix(quirk, "NODES="); isCount {
 			nodes = count
+		} else if text, isTime := strings.CutPrefix(quirk, "LASTS="); isTime {
+			var err error
+			lasts, err = time.ParseDuration(text)
+			require.NoError(t, err)
 		} else if strings.Contains(quirk, "=") {
 			settings = append(settings, quirk)
 		} else {
 			settings[0] += " " + quirk
 		}
 	}
-	c.result = startProgram(t, "env", append(settings, "../testbed/slurm/cluster", nodes, c.shared, "bash", "-c", script)...).wait(t)
+	p := startProgram(t, "env", append(settings, "../testbed/slurm/cluster", nodes, c.shared, "bash", "-c", script)...)
+	_ = p.stdin.Close()
+	select {
+	case <-p.ended:
+	case <-time.After(lasts):
+	}
+	c.result = p.wait(t)
 	return c
 }
 

@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"kestrel.example/treecache/testbed/bench/usage"
+	"kestrel.example/treecache/testbed/crashes"
 )
 
 // stopPatience is how long a child has to end before it is killed.
@@ -33,6 +35,8 @@ type child struct {
 	lines chan string
 	// ended is closed when it has exited.
 	ended chan struct{}
+	// crash is the first that it or a descendant has reported.
+	crash atomic.Pointer[error]
 }
 
 // startChild starts cmd, which may print up to so many lines that nobody reads.
@@ -42,14 +46,21 @@ func startChild(cmd *exec.Cmd, lines int) (*child, error) {
 		return nil, err
 	}
 	defer w.Close()
-	cmd.Stdout, cmd.Stderr = w, os.Stderr
+	messages, stderr, err := os.Pipe()
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	defer stderr.Close()
+	c := &child{cmd: cmd, lines: make(chan string, lines), ended: make(chan struct{})}
+	go c.relay(messages)
+	cmd.Stdout, cmd.Stderr = w, stderr
 	// In its own group it is spared Ctrl-C, so that things are stopped in order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	if err := cmd.Start(); err != nil {
 		r.Close()
 		return nil, err
 	}
-	c := &child{cmd: cmd, lines: make(chan string, lines), ended: make(chan struct{})}
 	go func() {
 		defer r.Close()
 		defer close(c.lines)
@@ -62,6 +73,21 @@ func startChild(cmd *exec.Cmd, lines int) (*child, error) {
 		_ = cmd.Wait() // ProcessState has it
 	}()
 	return c, nil
+}
+
+// relay passes on the child's messages, and notes a crash among them.
+func (c *child) relay(messages *os.File) {
+	defer messages.Close()
+	for lines := bufio.NewReader(messages); ; {
+		line, err := lines.ReadBytes('\n')
+		_, _ = os.Stderr.Write(line) // there is nowhere else to say so
+		if crash := crashes.In(line); crash != nil {
+			c.crash.CompareAndSwap(nil, &crash)
+		}
+		if err != nil {
+			return
+		}
+	}
 }
 
 func (c *child) pid() int { return c.cmd.Process.Pid }
@@ -80,11 +106,14 @@ func (c *child) line(ctx context.Context) (string, error) {
 	}
 }
 
-// stop ends the child and waits for it.
+// stop ends the child and waits for it. It fails if the child or a descendant has ever crashed.
 func (c *child) stop() error {
 	_ = c.cmd.Process.Signal(syscall.SIGTERM) // it may have ended
 	select {
 	case <-c.ended:
+		if crash := c.crash.Load(); crash != nil {
+			return fmt.Errorf("%s: %w", nameOf(c.cmd), *crash)
+		}
 		return nil
 	case <-time.After(stopPatience):
 		signalAll(usage.Family(c.pid()), syscall.SIGKILL)
@@ -114,7 +143,7 @@ func observedOutput(ctx context.Context, env []string, started func(pid int), ar
 	err := cmd.Start()
 	if err == nil {
 		started(cmd.Process.Pid)
-		err = cmd.Wait()
+		err = errors.Join(cmd.Wait(), crashes.In(stderr.Bytes()))
 	}
 	if err != nil {
 		said := strings.TrimSpace(stderr.String())

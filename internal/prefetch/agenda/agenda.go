@@ -8,6 +8,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+
+	"kestrel.example/treecache/internal/sys/crash"
 )
 
 const (
@@ -101,6 +103,9 @@ func (s step) run() {
 
 // Contain is deferred by a guess, so that a panic ends only that. The process serves the node's mount.
 func Contain() {
+	if crash.IsWatched() {
+		return
+	}
 	if cause := recover(); cause != nil {
 		reported.Do(func() {
 			slog.Error("a guess at what ranks will read was given up", "panic", cause, "stack", string(debug.Stack()))

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/testbed/bench"
+	"kestrel.example/treecache/testbed/crashes"
 )
 
 func kernelMountsImages() bool {
@@ -26,10 +27,11 @@ func kernelMountsImages() bool {
 func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755), "the benchmark runs as an ordinary user")
-	out, err := exec.Command("go", "build", "-o", dir, ".", "../../../cmd/treecache").CombinedOutput()
-	require.NoError(t, err, "%s", out)
+	crashed, err := crashes.Build(dir, ".", "../../../cmd/treecache")
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, crashed.Close()) }()
 	results := filepath.Join(dir, "results")
-	out, err = exec.Command(filepath.Join(dir, "tcbench"), append(strings.Fields(`local --files 64 --bytes 4MiB --nodes 3 --ranks 2
+	out, err := exec.Command(filepath.Join(dir, "tcbench"), append(strings.Fields(`local --files 64 --bytes 4MiB --nodes 3 --ranks 2
 		--method live,remembered,order,snapshot,snapshot-order,snapshot-remembered,floor,direct,stage,squashfs,squashfs-ring,ring,warm --cache-size 128MiB --limit 1m --json`), results)...).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/testbed/cores"
+	"kestrel.example/treecache/testbed/crashes"
 )
 
 // programs holds tcfault and treecache, built from this checkout.
@@ -37,15 +38,17 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(programs)
 	_ = os.Chmod(programs, 0o755) // a wrapper runs the product from there, as an ordinary user
-	build := exec.Command("go", "build", "-o", programs, ".", "../../../cmd/treecache")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
-	}
 	if pool, err = cores.NewPool(); err != nil {
 		panic(err)
 	}
+	crashed, err := crashes.Build(programs, ".", "../../../cmd/treecache")
+	if err != nil {
+		panic(err)
+	}
 	m.Run()
+	if err := crashed.Close(); err != nil {
+		panic(err)
+	}
 }
 
 // tcfault runs the program on cores of its own.

@@ -24,6 +24,7 @@ import (
 
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/account"
+	"kestrel.example/treecache/testbed/crashes"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -193,15 +194,12 @@ func (m *Machine) Status(ctx context.Context) (s status.Job, err error) {
 	return s, json.Unmarshal(out, &s)
 }
 
-// Crashes returns an error if the log of any node shows a Go panic or a data race.
+// Crashes returns an error if the log of any node shows a panic, even one that was recovered, or a data race.
 func (r *Rig) Crashes() (err error) {
 	for _, m := range r.Machines {
 		log, _ := os.ReadFile(m.logFile()) // a machine that never ran has none
-		for line := range strings.Lines(string(log)) {
-			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.HasPrefix(line, "WARNING: DATA RACE") {
-				err = errors.Join(err, fmt.Errorf("a node crashed, see %q: %s", m.logFile(), strings.TrimSpace(line)))
-				break
-			}
+		if crash := crashes.In(log); crash != nil {
+			err = errors.Join(err, fmt.Errorf("%w; see %q", crash, m.logFile()))
 		}
 	}
 	return err
