@@ -15,8 +15,9 @@ const largeJobs = "docs/large-jobs.md"
 
 // submitting defines `submit NAME OPTIONS...`, which runs NAME.sh on four nodes from cold clients. It
 // prints the job's result, and saves its messages as NAME.log and what it costs storage as count-NAME.
+// The messages show each change of root node, which may explain a count.
 const submitting = `
-user() { as-user TREECACHE_CACHE_SIZE=1GiB OMP_NUM_THREADS=1 OMPI_MCA_hwloc_base_binding_policy=none bash -ec '. /shared/login; "$@"' - "$@"; }
+user() { as-user TREECACHE_LOG=info TREECACHE_CACHE_SIZE=1GiB OMP_NUM_THREADS=1 OMPI_MCA_hwloc_base_binding_policy=none bash -ec '. /shared/login; "$@"' - "$@"; }
 submit() {
 	[ -z "${warm-}" ] || sleep 3.1
 	warm=yes

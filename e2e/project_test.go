@@ -42,6 +42,7 @@ func (c centre) saved(t *testing.T, name string) (counts standin.Counts) {
 // mostOfTheRest returns the most operations that `count name` saw from a node other than the root.
 func (c centre) mostOfTheRest(t *testing.T, name string) (most int64) {
 	counts := c.saved(t, name)
+	t.Logf("storage's operations in %q, by host: %+v", name, counts.Clients)
 	require.Positive(t, counts.Clients["n1"].Total, "the root")
 	for _, node := range []string{"n2", "n3", "n4"} {
 		most = max(most, counts.Clients[node].Total)
