@@ -86,11 +86,17 @@ func withoutLoopback(hosts []Host, own string) []Host {
 
 // Parse returns the hosts in text, in order of first mention. A host that is
 // repeated, even by its full and its short name, counts once for each port.
-func Parse(text string) ([]Host, error) {
+func Parse(text string) ([]Host, error) { return parse(text, resolves) }
+
+// parse asks known whether a word that looks like a heading is a machine's name.
+func parse(text string, known func(name string) bool) ([]Host, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New("not plain text: save it as UTF-8")
 	}
-	lines := withoutHeading(splitLines(text))
+	lines, err := withoutHeading(splitLines(text), known)
+	if err != nil {
+		return nil, err
+	}
 	var hosts set
 	for _, l := range lines {
 		var err error

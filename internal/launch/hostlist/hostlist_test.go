@@ -44,11 +44,29 @@ func TestListsAreReadAsPeopleAndSchedulersWriteThem(t *testing.T) {
 		"range with a port":    {"n[1-2]:9000", []Host{{"n1", 9000}, {"n2", 9000}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			got, err := Parse(c.text)
+			got, err := parse(c.text, noneKnown)
 			require.NoError(t, err)
 			assert.Equal(t, c.want, got)
 		})
 	}
+}
+
+func noneKnown(string) bool { return false }
+
+func TestAMachineIsNeverTakenForAHeading(t *testing.T) {
+	known := func(name string) bool { return name == "node" }
+	for text, want := range map[string][]Host{
+		"master\nnode\nworker": named("master", "node", "worker"),
+		"node\nnode2":          named("node", "node2"),
+		"master,host,worker":   named("master", "host", "worker"),
+		"host\nalpha\nbeta":    named("alpha", "beta"),
+	} {
+		got, err := parse(text, known)
+		require.NoError(t, err, text)
+		assert.Equal(t, want, got, text)
+	}
+	_, err := parse("master\nhost\nworker", known)
+	assert.ErrorContains(t, err, `line 1: "master" may be a host, or a title above the heading "host"`)
 }
 
 func TestMistakesAreNamedWithTheirLine(t *testing.T) {
@@ -71,7 +89,7 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		"r[1-1000]n[1-1000]":       "more than",
 		"\xff\xfea\x00\n\x00b":     "UTF-8",
 	} {
-		_, err := Parse(text)
+		_, err := parse(text, noneKnown)
 		assert.ErrorContains(t, err, want, "%q", text)
 	}
 }

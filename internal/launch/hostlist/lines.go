@@ -65,17 +65,26 @@ func Machines(file string) (names []string) {
 	return slices.Compact(names)
 }
 
-// withoutHeading drops a line that names columns, as sinfo's first does, and any titles above it.
-func withoutHeading(lines []line) []line {
+// withoutHeading drops a line that names columns, as sinfo's first does, and any titles above it. It drops no line that may be a machine's.
+func withoutHeading(lines []line, known func(name string) bool) ([]line, error) {
 	for i, l := range lines {
-		if hasDigit(strings.Join(l.words, "")) {
+		if len(lines) == 1 && len(l.words) > 1 || hasDigit(strings.Join(l.words, "")) {
 			break
 		}
-		if slices.ContainsFunc(l.words, caption.MatchString) {
-			return lines[i+1:]
+		at := slices.IndexFunc(l.words, caption.MatchString)
+		if at < 0 {
+			continue
 		}
+		if known(l.words[at]) {
+			break
+		}
+		if lone := slices.IndexFunc(lines[:i], func(above line) bool { return len(above.words) == 1 && hostName.MatchString(above.words[0]) }); lone >= 0 {
+			return nil, fmt.Errorf("line %d: %q may be a host, or a title above the heading %q: start any title or heading with #, or list the hosts on one line with commas",
+				lines[lone].number, lines[lone].words[0], l.words[at])
+		}
+		return lines[i+1:], nil
 	}
-	return lines
+	return lines, nil
 }
 
 // checkAlike refuses a line that looks like a row of a table, such as "n1 down" or
