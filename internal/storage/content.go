@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/holes"
 )
 
 // pageSize is what direct I/O wants addresses, offsets and lengths aligned to.
@@ -75,7 +76,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 
 // readRange fills got, unless it lies in a hole. part may be nil.
 func (c *call) readRange(part *Part, h *handle, file item.Entry, got *extent, size int) error {
-	if got.more && file.IsSparse() && c.isHole(h, got.offset, got.offset+int64(size)) { // the end is read, which tests for locks
+	if got.more && file.IsSparse() && c.isHole(h, file, holes.Span{From: got.offset, To: got.offset + int64(size)}) { // the end is read, which tests for locks
 		part.Withdraw()
 		clear(got.buf[:size])
 		got.n, got.hole = size, true

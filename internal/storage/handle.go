@@ -37,9 +37,9 @@ type handle struct {
 	readersStat groupStat
 	// matches says that storage has shown it to be the snapshot's version. See matchOnce.
 	matches atomic.Bool
-	// stretch is the hole or the data that a read of a sparse file has met last. It lasts only as long as
+	// survey finds the holes of a sparse file. It lasts only as long as
 	// dataFD, since the time at which that was opened shows whether it may be another tree's file.
-	stretch atomic.Pointer[stretch]
+	survey atomic.Pointer[survey]
 	// mappingsStamp says that a file was seen with no mapping for writing, and that any later one stamps its first store.
 	mappingsStamp atomic.Bool
 
@@ -155,7 +155,7 @@ func (c *handleCache) closeIdle() {
 			idle = append(idle, h.fd, h.dataFD)
 		default: // no call has it, or can get it meanwhile
 			idle, h.dataFD = append(idle, h.dataFD), -1
-			h.stretch.Store(nil)
+			h.survey.Store(nil)
 		}
 	}
 	if c.sweeping {

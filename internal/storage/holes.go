@@ -1,49 +1,57 @@
 package storage
 
 import (
-	"errors"
-	"math"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/holes"
 )
 
-// A stretch is a range of a file that is all hole, or all data.
-type stretch struct {
-	from, to int64
-	hole     bool
+// surveySteps bounds what one read adds to the survey of its file. Until that is complete, the file's holes are read like data.
+const surveySteps = 16
+
+// A survey is that of an open file's holes.
+type survey struct {
+	first sync.Once
+	mu    sync.Mutex // guards holes until it is done
+	holes *holes.Survey
+	done  atomic.Bool
 }
 
-// isHole reports whether a range of h is all hole. The stat that follows each read validates this too.
-// Storage that cannot tell has only data.
-func (c *call) isHole(h *handle, from, to int64) bool {
-	s := h.stretch.Load()
-	if s == nil || from < s.from || from >= s.to {
-		s = c.stretchAt(h, from)
-		h.stretch.Store(s)
+// isHole reports whether a span of h is all hole. The stat that follows each read validates this too.
+// Reads wait only for a survey's first steps, in which most end.
+func (c *call) isHole(h *handle, file item.Entry, span holes.Span) bool {
+	if h.survey.Load() == nil {
+		h.survey.CompareAndSwap(nil, &survey{holes: holes.NewSurvey(file.Size, file.Blocks)})
 	}
-	return s != nil && s.hole && to <= s.to
+	s := h.survey.Load() // this call's use of h keeps it there
+	s.first.Do(func() { c.advance(s, h) })
+	if !s.done.Load() && s.mu.TryLock() {
+		c.advance(s, h)
+		s.mu.Unlock()
+	}
+	return s.done.Load() && s.holes.IsHole(span)
 }
 
-// stretchAt asks storage for the stretch that begins at from. It returns nil if that fails.
-func (c *call) stretchAt(h *handle, from int64) *stretch {
+func (c *call) advance(s *survey, h *handle) {
 	fd, err := h.data()
-	if err != nil || c.spend() != nil {
-		return nil
-	}
-	data, err := unix.Seek(fd, from, unix.SEEK_DATA)
-	switch {
-	case errors.Is(err, unix.ENXIO) && from < h.seen.Size:
-		return &stretch{from, math.MaxInt64, true}
-	case err != nil:
-		return &stretch{0, math.MaxInt64, false}
-	case data > from:
-		return &stretch{from, data, true}
-	case c.spend() != nil:
-		return nil
-	}
-	hole, err := unix.Seek(fd, from, unix.SEEK_HOLE)
 	if err != nil {
-		return nil
+		return
 	}
-	return &stretch{from, hole, false}
+	seek := func(offset int64, whence int) (int64, error) {
+		if err := c.spend(); err != nil {
+			return 0, err
+		}
+		return unix.Seek(fd, offset, whence)
+	}
+	for range surveySteps {
+		if s.holes.Done() {
+			break
+		}
+		s.holes.Step(seek)
+	}
+	s.done.Store(s.holes.Done())
 }

@@ -42,6 +42,39 @@ func TestHolesAreNotRead(t *testing.T) {
 	require.Error(t, a.Err(), "a hole that has since been filled")
 }
 
+func TestDataIsReadThoughStorageTakesItForAHole(t *testing.T) {
+	t.Parallel()
+	s := onQuirks(t, &quirks{falseHoles: true})
+	s.write("sparse", large)
+	require.NoError(t, os.Truncate(s.at("sparse"), 32*item.ChunkSize))
+	j := s.start()
+	a, err := j.Chunk(j.Context(), j.abs("sparse"), j.stat("sparse"), 0, NewBuffer())
+	require.NoError(t, err)
+	require.True(t, string(a.Body) == large[:item.ChunkSize], "hole: %v", a.Hole) //nolint:testifylint // too long to print
+}
+
+func TestAFileOfManyHolesIsSurveyedAsItIsRead(t *testing.T) {
+	t.Parallel()
+	const runs = 4 * surveySteps
+	s := onTmpfs(t)
+	f, err := os.Create(s.at("sparse"))
+	require.NoError(t, err)
+	for run := range int64(runs) {
+		_, err = f.WriteAt([]byte("data"), (2*run+1)*item.ChunkSize)
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.Close())
+	j := s.start()
+	for index := range uint32(2 * runs) {
+		a, err := j.Chunk(j.Context(), j.abs("sparse"), j.stat("sparse"), index, NewBuffer())
+		require.NoError(t, err)
+		require.Equal(t, index%2 == 1, a.Body[0] == 'd', index)
+		if index == 2*runs-2 {
+			require.True(t, a.Hole)
+		}
+	}
+}
+
 func TestANewRootForgetsTheHolesThatItSawAsAReaderDuringASwap(t *testing.T) {
 	t.Parallel()
 	const name = "data/tables/a"

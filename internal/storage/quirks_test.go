@@ -41,6 +41,7 @@ type quirks struct {
 	writeBack      bool
 	longestRead    uint32
 	slowMkdir      time.Duration
+	falseHoles     bool // every search for data finds none
 
 	mu    sync.Mutex // guards hooks, and is held while one runs
 	hooks hooks
@@ -235,6 +236,13 @@ func (f quirkyFS) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.Dir
 		return fuse.Status(unix.ENOTCONN)
 	}
 	return f.RawFileSystem.ReadDir(cancel, in, out)
+}
+
+func (f quirkyFS) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if f.falseHoles {
+		return fuse.Status(syscall.ENXIO)
+	}
+	return f.RawFileSystem.Lseek(cancel, in, out)
 }
 
 func (f quirkyFS) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {

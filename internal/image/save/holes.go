@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/holes"
 )
 
 // findHoles divides the file e at name into runs of whole chunks: holes, and
@@ -25,25 +26,21 @@ func findHoles(name string, e item.Entry) []format.Extent {
 		return []format.Extent{all}
 	}
 
+	survey := holes.NewSurvey(e.Size, e.Blocks)
+	for !survey.Done() {
+		survey.Step(func(offset int64, whence int) (int64, error) { return unix.Seek(fd, offset, whence) })
+	}
 	var runs []format.Extent
 	floor := func(off int64) int64 { return off / item.ChunkSize * item.ChunkSize }
-	for off, last := int64(0), floor(e.Size-1); off < last; {
-		data, err := unix.Seek(fd, off, unix.SEEK_DATA)
-		if err == unix.ENXIO { //nolint:errorlint // straight from the system call
-			return append(runs, format.Extent{End: last, Start: format.Hole}, all)
+	for _, hole := range survey.Holes() {
+		from, to := floor(hole.From+item.ChunkSize-1), floor(min(hole.To, e.Size-1))
+		if from >= to {
+			continue
 		}
-		if err != nil {
-			break
+		if from > 0 {
+			runs = append(runs, format.Extent{End: from})
 		}
-		if end := min(floor(data), last); end > off {
-			runs = append(runs, format.Extent{End: end, Start: format.Hole})
-		}
-		hole, err := unix.Seek(fd, data, unix.SEEK_HOLE)
-		off = floor(max(hole, data+1) + item.ChunkSize - 1)
-		if err != nil || off >= last {
-			break
-		}
-		runs = append(runs, format.Extent{End: off})
+		runs = append(runs, format.Extent{End: to, Start: format.Hole})
 	}
 	return append(runs, all)
 }

@@ -1,0 +1,73 @@
+// Package holes finds the holes of a sparse file. Servers have answered such questions wrongly, and no stat would show that.
+// So a hole counts only if SEEK_HOLE and SEEK_DATA agree on it, and the rest of the file accounts for all of its blocks.
+// See journal/bugs/false-hole-served-as-zeros.md.
+package holes
+
+import (
+	"errors"
+	"sort"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Span is a range of a file's bytes, up to but not including To.
+type Span struct{ From, To int64 }
+
+// A Seek is lseek on one file.
+type Seek func(offset int64, whence int) (int64, error)
+
+// A Survey goes through a file from its start.
+type Survey struct {
+	size, allocated int64
+	// It has come as far as at, and has met so many bytes of data.
+	at, data int64
+	found    []Span
+}
+
+// NewSurvey begins the survey of a file of that size, which takes so many blocks of 512 bytes.
+func NewSurvey(size, blocks int64) *Survey { return &Survey{size: size, allocated: blocks * 512} }
+
+// Done reports whether s has ended.
+func (s *Survey) Done() bool { return s.at >= s.size }
+
+// Step passes one run of data and the hole after it, in at most two calls. Storage that cannot tell has only data.
+func (s *Survey) Step(seek Seek) {
+	from, err := seek(s.at, unix.SEEK_HOLE)
+	if err != nil || from < s.at || from == s.at && s.at > 0 { // SEEK_DATA has just found data there
+		s.giveUp()
+		return
+	}
+	from = min(from, s.size)
+	s.data, s.at = s.data+from-s.at, from
+	if s.Done() {
+		return
+	}
+	to, err := seek(from, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		to, err = s.size, nil
+	}
+	if err != nil || to <= from {
+		s.giveUp()
+		return
+	}
+	s.at = min(to, s.size)
+	s.found = append(s.found, Span{from, s.at})
+}
+
+func (s *Survey) giveUp() { s.at, s.found = s.size, nil }
+
+// Holes returns the file's holes in order, or none while they cannot be believed.
+func (s *Survey) Holes() []Span {
+	bookkeeping := 64<<10 + s.data/256 // the blocks in which storage notes where the data lies
+	if !s.Done() || s.allocated > s.data+bookkeeping {
+		return nil
+	}
+	return s.found
+}
+
+// IsHole reports whether all of a span lies in one of the Holes.
+func (s *Survey) IsHole(span Span) bool {
+	holes := s.Holes()
+	i := sort.Search(len(holes), func(i int) bool { return holes[i].To >= span.To })
+	return i < len(holes) && holes[i].From <= span.From
+}
