@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +82,22 @@ func wekaClient(m Mount) Client {
 		return Client{Flaw: "may answer from its cache of names (unless dentry_max_age_positive and dentry_max_age_negative are 0)"}
 	}
 	return Client{}
+}
+
+// beegfsLives matches the settings that say for how many milliseconds BeeGFS keeps names and misses.
+var beegfsLives = regexp.MustCompile(`(?m)^\s*(tune(?:DirSubentry|FileSubentry|ENOENT)CacheValidityMS)\s*=\s*(\d+)`)
+
+// beegfsClient is BeeGFS's, which keeps the names of directories for a second unless it is set otherwise.
+func beegfsClient(m Mount) Client {
+	life := time.Second
+	settings, _ := os.ReadFile(optionValue(m.Options, "cfgFile")) // a container may hide it
+	for _, setting := range beegfsLives.FindAllStringSubmatch(string(settings), -1) {
+		ms, _ := strconv.ParseInt(setting[2], 10, 32) // which is the largest if there are too many digits
+		if life = max(life, time.Duration(ms)*time.Millisecond); life > longestNameLife {
+			return Client{Flaw: fmt.Sprintf("hides changes for up to %v (%s)", life, setting[1])}
+		}
+	}
+	return Client{NameLife: life}
 }
 
 func plan9Client(m Mount) Client {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,24 @@ func TestMountsWhoseOptionsHideChangesHaveAFlaw(t *testing.T) {
 		assert.Equal(t, want == "", flaw == "", line)
 		assert.Contains(t, flaw, want, line)
 	}
+}
+
+func TestBeeGFSKeepsNamesForAsLongAsItsSettingsSay(t *testing.T) {
+	file := t.TempDir() + "/beegfs-client.conf"
+	for settings, want := range map[string]Client{
+		"sysMgmtdHost = a\n# tuneENOENTCacheValidityMS = 60000\n":                          {NameLife: time.Second},
+		"tuneDirSubentryCacheValidityMS = 2000\n tuneFileSubentryCacheValidityMS=3000\r\n": {NameLife: 3 * time.Second},
+		"tuneENOENTCacheValidityMS   = 60000\n":                                            {Flaw: "hides changes for up to 1m0s (tuneENOENTCacheValidityMS)"},
+	} {
+		require.NoError(t, os.WriteFile(file, []byte(settings), 0o644))
+		assert.Equal(t, want, ClientOf(Mount{Type: "beegfs", Options: "rw,cfgFile=" + file}), settings)
+	}
+	assert.True(t, Of("beegfs").WholeSeconds)
+}
+
+func TestOrangeFSIsRefusedAndCephFSHasNoClock(t *testing.T) {
+	assert.NotEmpty(t, ClientOf(Mount{Type: "pvfs2"}).Flaw)
+	assert.True(t, Of("ceph").WritersStamp)
 }
 
 func TestAFUSEServerIsKnownByItsSubtypeOrElseByItsSource(t *testing.T) {

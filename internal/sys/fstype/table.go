@@ -7,7 +7,6 @@ import "strings"
 // A Class says who can see a file system.
 type Class uint8
 
-// The classes, and who sees each.
 // The classes, by who sees the files.
 const (
 	Shared     Class = iota // every machine
@@ -91,13 +90,16 @@ var rows = map[string]Traits{
 	"nfs4":                    {NFS: true, Submounts: true, NFS4ACLs: true, client: nfsClient},
 	"lustre":                  {WritersStamp: true, WholeSeconds: true},
 	"gpfs":                    {WritersStamp: true, client: gpfsClient},
+	"ceph fuse.ceph-fuse":     {WritersStamp: true},
+	"beegfs":                  {WholeSeconds: true, client: beegfsClient},
+	"fuse.beegfs":             {WholeSeconds: true},
 	"dvs":                     {client: dvsClient},
 	"wekafs":                  {client: wekaClient},
 	"9p":                      {GoesByPaths: true, client: plan9Client},
 	"cifs smb3":               {GoesByPaths: true, Submounts: true},
 	"afs auristorfs virtiofs": {Submounts: true},
 
-	"fuse.blobfuse2 fuse.daos fuse.glusterfs":       {flaw: keepsAttributes},
+	"fuse.blobfuse2 fuse.daos fuse.glusterfs pvfs2": {flaw: keepsAttributes},
 	"fuse.gcsfuse fuse.rclone fuse.s3fs fuse.sshfs": {flaw: noChangeTimes},
 	"fuse.mergerfs": {flaw: hidesBranches},
 }
