@@ -104,6 +104,35 @@ func TestWhichErrorsFailAJob(t *testing.T) {
 	}
 }
 
+// Linux would give such a read its earlier bytes, and drop the error.
+func TestAReadIsWholeOrFails(t *testing.T) {
+	t.Parallel()
+	const failed, killed = "failed\nstatus 0\n", "status 137\n"
+	for call, want := range map[string]string{
+		"os.read(f, size)":                                 killed,
+		"os.pread(f, size, 1)":                             killed,
+		"os.readv(f, [bytearray(1), bytearray(size)])":     killed,
+		"os.preadv(f, [bytearray(size)], 0)":               killed,
+		"os.pread(f, size, size // 2 + 1)":                 failed,
+		"[os.sendfile(null, f, None, size) for _ in 'ab']": failed,
+	} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			top := writeTree(t, map[string]int{"data": 64 << 20})
+			r := runLocal(t, 1, fmt.Sprintf(`/usr/bin/python3 - <<END
+import os, time
+f, null, size = os.open("$TREECACHE_PREFIX%s", 0), os.open("/dev/null", 1), 64 << 20
+os.pread(f, 4096, 0); open(%[1]q, "a").write("x"); time.sleep(0.1)
+try: %s; print("no error")
+except OSError: print("failed")
+END
+echo status $?`, top+"/data", call), "-q")
+			assert.Equal(t, want, r.stdout)
+			assertFailed(t, r, ".*/data")
+		})
+	}
+}
+
 func TestAMountThatDiesFailsTheJobOnlyUnderRanks(t *testing.T) {
 	t.Parallel()
 	top := writeTree(t, map[string]int{"own/main.py": 0})
