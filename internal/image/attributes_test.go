@@ -21,7 +21,7 @@ func TestRanksSeeTheAttributesThatWereSaved(t *testing.T) {
 		saved, shown := s.Manifest().Record(number).Entry, n.Entry()
 		listed, _ := listing.Find(name)
 		assert.Equal(t, view.InodeIn(s.Root().Entry(), shown), listed.Ino)
-		assert.NotEqual(t, view.Inode(saved.Volume, saved.Ino), view.Inode(shown.Volume, shown.Ino), "a live file may have that number")
+		assert.NotEqual(t, view.Numbering{}.Of(saved.Volume, saved.Ino), view.Numbering{}.Of(shown.Volume, shown.Ino), "a live file may have that number")
 		shown.Volume = saved.Volume
 		assert.Equal(t, saved, shown)
 	}

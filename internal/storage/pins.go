@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
 // A pin is a path as it was when the job was planned. Jobs change the directories
@@ -56,6 +57,19 @@ func (p pinned) outdated(dir *handle, st stat) bool {
 // Spent returns how many fetches of key the planner has spent, or may have. It does not tell the parts of a file or a listing apart.
 func (r *Reader) Spent(key item.Key) int {
 	return r.pinned.spent[wholeOf(key.Path, key.Kind == item.KindListing)]
+}
+
+// A Plan is what a job's planner has seen of storage.
+type Plan struct{ pins map[string]pin }
+
+// PlanOf decodes the Pinned of a job's Config.
+func PlanOf(encoded []byte) Plan { return Plan{decodePinned(encoded).pins} }
+
+// Locate returns where name led, and the volume of what was there, if that was seen on storage.
+func (p Plan) Locate(name string) (resolved string, volume uint64, onStorage bool) {
+	resolved = symlinks.Resolve(name, func(step string) string { return p.pins[step].entry.Target })
+	found := p.pins[resolved]
+	return resolved, found.entry.Volume, !found.missing() && !isWaypoint(resolved, found.entry)
 }
 
 func wholeOf(path string, listing bool) item.Key {

@@ -45,7 +45,7 @@ func TestAGraftReplacesOrAddsOneName(t *testing.T) {
 	for _, name := range []string{"env", "gone"} {
 		n, ok := listing.Find(name)
 		require.True(t, ok)
-		assert.Equal(t, Inode(7, tree.Entry().Ino), Inode(parent.Entry().Volume, n.Ino))
+		assert.Equal(t, Numbering{}.Of(7, tree.Entry().Ino), Numbering{}.Of(parent.Entry().Volume, n.Ino))
 	}
 }
 

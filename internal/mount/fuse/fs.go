@@ -70,7 +70,7 @@ func newFileSystem(st *state, root view.Node, o Options, beforeWait func()) *fil
 		o.IsWarmer = func(uint32) bool { return false }
 	}
 	fs := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root),
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root, o.Numbering),
 		guard: guard.New(o.Dir, o.Ranks, o.Counters.fail), callers: st.callers, mostReading: mostReading(), awaitCall: procfs.Thread.AwaitPathCall,
 		beforeWait: beforeWait, writeChecks: rate.NewLimiter(20, 200), secret: fmt.Sprintf("%016x%016x", st.key[0], st.key[1]),
 	}
@@ -192,7 +192,7 @@ func (fs *fileSystem) attr(e item.Entry) fuse.Attr {
 		e.Size = int64(len(fs.target(e)))
 	}
 	return fuse.Attr{
-		Ino: view.Inode(e.Volume, e.Ino), Size: uint64(e.Size), Blocks: uint64(e.Blocks), Blksize: blockSize,
+		Ino: fs.Numbering.Of(e.Volume, e.Ino), Size: uint64(e.Size), Blocks: uint64(e.Blocks), Blksize: blockSize,
 		Mode: e.Mode, Nlink: e.Nlink, Owner: fuse.Owner{Uid: e.UID, Gid: e.GID}, Rdev: e.Rdev,
 		Atime: uint64(e.Mtime.Sec), Atimensec: e.Mtime.Nsec,
 		Mtime: uint64(e.Mtime.Sec), Mtimensec: e.Mtime.Nsec,
@@ -236,7 +236,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	dots := item.Listing{{Name: ".", Ino: self.Ino, Type: syscall.DT_DIR}, {Name: "..", Ino: view.InodeIn(self, up), Type: syscall.DT_DIR}}
 	for _, names := range []item.Listing{dots[min(in.Offset, dotNames):], listing} {
 		for _, n := range names {
-			if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}) {
+			if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: fs.Numbering.Of(self.Volume, n.Ino)}) {
 				return fuse.OK
 			}
 		}

@@ -124,7 +124,8 @@ type identity struct {
 
 // inodes holds what the kernel knows by node IDs.
 type inodes struct {
-	key [2]uint64
+	key       [2]uint64
+	numbering view.Numbering
 
 	mu sync.RWMutex // guards the fields below, but for get
 	records
@@ -132,8 +133,8 @@ type inodes struct {
 	cells slab
 }
 
-func newInodes(st *state, root view.Node) *inodes {
-	t := &inodes{key: st.key, known: map[identity]*inode{}, cells: slab{state: st, kind: inodeCells}}
+func newInodes(st *state, root view.Node, numbering view.Numbering) *inodes {
+	t := &inodes{key: st.key, numbering: numbering, known: map[identity]*inode{}, cells: slab{state: st, kind: inodeCells}}
 	t.add(&inode{node: root, name: "/"})
 	t.inherit()
 	return t
@@ -154,7 +155,7 @@ func (t *inodes) identify(f view.File) identity {
 		f.Path = ""
 	}
 	var buf [512]byte
-	return identity{number: view.Inode(f.Volume, f.Ino), version: siphash.Hash(t.key[0], t.key[1], f.Append(wire.Writer(buf[:0])).Text(f.Path))}
+	return identity{number: t.numbering.Of(f.Volume, f.Ino), version: siphash.Hash(t.key[0], t.key[1], f.Append(wire.Writer(buf[:0])).Text(f.Path))}
 }
 
 // hold counts one more lookup of parent's child, and returns its ID.

@@ -25,6 +25,8 @@ type Options struct {
 	Dir string
 	// Size is the total that statfs gives, in bytes.
 	Size int64
+	// Numbering must be the same for every mount process of the job.
+	Numbering view.Numbering
 	// InPlace are paths that ranks see through the cache without the prefix.
 	InPlace []string
 	// LeavesStorage reports whether the way from a directory to a path ends among this machine's own files. It may be nil.
