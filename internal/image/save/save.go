@@ -50,6 +50,8 @@ type Progress struct {
 // A Result describes a snapshot that was saved.
 type Result struct {
 	image.Summary
+	// Version is the name, among the snapshot's versions, of the one that holds what this save found. It is "" if that was dropped.
+	Version string
 	// Kept says that the tree had not changed, so the present version stays.
 	Kept bool
 	// Unsaved are the paths that were closed to the user, and of which it holds only the names.
@@ -66,6 +68,8 @@ type Choices struct {
 	Order []item.Key
 	// Shrink lets a tree that looks purged replace the previous version.
 	Shrink bool
+	// KeepSuperseded keeps the version even if a later save's has taken the snapshot's name. That one may leave out other paths.
+	KeepSuperseded bool
 }
 
 // Save packs dir into a new version of the snapshot out. It reads only what
@@ -85,7 +89,7 @@ func Save(ctx context.Context, dir, out string, asked Choices, storage Storage, 
 	nodes, err := fill(ctx, draft, old, dir, asked, storage, progress)
 	if errors.Is(err, errCurrent) {
 		progress.Reused.Store(old.Summary().Bytes)
-		return Result{Summary: old.Summary(), Kept: true, Unsaved: unsaved(nodes)}, nil
+		return Result{Summary: old.Summary(), Version: draft.Version(), Kept: true, Unsaved: unsaved(nodes)}, nil
 	} else if err != nil {
 		return Result{}, err
 	}
@@ -93,11 +97,20 @@ func Save(ctx context.Context, dir, out string, asked Choices, storage Storage, 
 	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 		return Result{}, err
 	}
-	err = draft.Publish()
-	if err != nil && !errors.Is(err, versions.ErrSuperseded) && !errors.Is(err, versions.ErrUnsynced) {
+	saved := Result{Summary: written.Summary(), Unsaved: unsaved(nodes), Remark: draft.Publish()}
+	switch superseded := errors.Is(saved.Remark, versions.ErrSuperseded); {
+	case superseded && !asked.KeepSuperseded:
+		return saved, nil
+	case superseded:
+		err = draft.Keep()
+	case !errors.Is(saved.Remark, versions.ErrUnsynced):
+		err = saved.Remark
+	}
+	if err != nil {
 		return Result{}, err
 	}
-	return Result{Summary: written.Summary(), Unsaved: unsaved(nodes), Remark: err}, nil
+	saved.Version = draft.Version()
+	return saved, nil
 }
 
 var errCurrent = errors.New("the present version holds the tree as it is")

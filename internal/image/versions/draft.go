@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -29,6 +30,9 @@ type Draft struct {
 	madeDir bool
 	// name is the draft's in the store, and "" once it is no longer the draft's to remove.
 	name string
+	// began is when it was made, and version is its name once it is one.
+	began   time.Time
+	version string
 	// follows is the name of the version that was present at the start.
 	follows string
 	// inherits says that Readers are the last save's.
@@ -54,7 +58,7 @@ func NewDraft(file, group string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{store: store{dir, file}, madeDir: absent != nil, release: func() {}}
+	d := &Draft{store: store{dir, file}, madeDir: absent != nil, began: time.Now(), release: func() {}}
 	if err := d.create(group); err != nil {
 		d.Discard()
 		return nil, err
@@ -138,6 +142,9 @@ func (d *Draft) hold() {
 
 // Dir returns the directory that the draft is in, which a link of the user's may have put elsewhere.
 func (d *Draft) Dir() (string, error) { return filepath.EvalSymlinks(d.store.Name()) }
+
+// Version returns the name that Publish or Keep has given the draft among the versions, or else that of the one which it follows.
+func (d *Draft) Version() string { return cmp.Or(d.version, d.follows) }
 
 // PreviousServes reports whether the snapshot's name still leads to Previous, a save has shared that just as the draft would be,
 // and later saves would inherit those readers.

@@ -81,6 +81,20 @@ func (d *Draft) Publish() error {
 	return nil
 }
 
+// Keep makes a draft that was superseded a replaced version. Its name is earlier than that of the version which has superseded it.
+func (d *Draft) Keep() error {
+	version := newVersionName(d.began)
+	if err := d.store.Rename(d.name, version); err != nil {
+		return err
+	}
+	d.name, d.version = "", version
+	return nil
+}
+
+func newVersionName(at time.Time) string {
+	return at.UTC().Format(stampLayout) + "-" + rand.Text()[:6] + string(whole)
+}
+
 // checkTurn returns errLostTurn while another save is publishing, and any reason not to publish that
 // shows already. Nothing depends on it, but many saves would otherwise keep undoing each other's turns.
 func (d *Draft) checkTurn(label image.Info) error {
@@ -105,7 +119,7 @@ func (d *Draft) checkTurn(label image.Info) error {
 func (d *Draft) takeTurn(label image.Info, named map[string]bool, dir, parent *os.File) error {
 	s := d.store
 	// Each turn has a new name, so a version whose link has gone is never published later.
-	version := time.Now().UTC().Format(stampLayout) + "-" + rand.Text()[:6] + string(whole)
+	version := newVersionName(time.Now())
 	link, target := pending.beside(version), filepath.Join(filepath.Base(Dir(s.file)), version)
 	if err := s.Symlink(target, link); err != nil {
 		return err
@@ -132,6 +146,7 @@ func (d *Draft) takeTurn(label image.Info, named map[string]bool, dir, parent *o
 	// A server can do either and yet report an error, when its first reply is lost.
 	switch now, unknown := present(s.file); {
 	case err == nil, now == version:
+		d.version = version
 		s.writeReceipt(version, d.Readers)
 		return nil
 	case unknown == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)):

@@ -1,12 +1,16 @@
 package submit
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os/exec"
+	"regexp"
+	"strings"
 )
 
 // flux keeps the mark in the configuration of the job's own instance, which no instance below or beside it inherits.
-type flux struct{ fixedMarks }
+type flux struct{}
 
 const fluxKey = "treecache.frozen"
 
@@ -29,9 +33,24 @@ func (flux) jobs(ctx context.Context) (string, error) {
 	return ask(ctx, "flux", "python", "-c", listJobspecs)
 }
 
-func (flux) own(ctx context.Context) (text, name string, err error) {
-	if uri := nearest("FLUX_URI"); uri != "" {
-		text, err = ask(ctx, "FLUX_URI="+uri, "flux", "config", "get", "--default=", fluxKey)
+// namesOf needs no ID, since a job never leaves its instance, and never loses its mark.
+func (f flux) namesOf(ctx context.Context, record, _ string) ([]string, error) {
+	jobs, err := f.jobs(ctx)
+	if err != nil || !strings.Contains(jobs, record) {
+		return nil, cmp.Or(err, errors.New("the job is not listed"))
 	}
-	return text, "", err
+	return []string{record + ".queued"}, nil
 }
+
+func (flux) fateOf(context.Context, string, string) fate { return ended }
+
+func (flux) own(ctx context.Context) (j listed, err error) {
+	if j.id = nearest("FLUX_URI"); j.id != "" {
+		j.text, err = ask(ctx, "FLUX_URI="+j.id, "flux", "config", "get", "--default=", fluxKey)
+	}
+	return j, err
+}
+
+var fluxOutput = regexp.MustCompile(`^flux-[fƒ][1-9A-HJ-NP-Za-km-z]+\.out$`)
+
+func (flux) outputs(context.Context) (*regexp.Regexp, []string) { return fluxOutput, nil }

@@ -12,7 +12,6 @@ type Record struct {
 	Editables map[string]bool
 	// Versions has the snapshot of each directory.
 	Versions map[string]string
-	forPBS   bool
 }
 
 // Dirs returns all directories that are frozen.

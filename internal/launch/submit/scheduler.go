@@ -11,6 +11,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A scheduler marks jobs, and tells of them.
@@ -19,13 +22,42 @@ type scheduler interface {
 	marked(ctx context.Context, command []string, mark string) (*exec.Cmd, error)
 	// cluster returns a text that differs from that of any other cluster which may share the user's files.
 	cluster(ctx context.Context) (string, error)
-	// jobs returns a text with the marks and names of all of the user's jobs that may yet run.
+	// jobs returns a text with the marks of the user's jobs that may yet run.
 	jobs(ctx context.Context) (string, error)
-	// namesIn returns the names of the job whose mark ends in record, from such a text. It fails if there is none.
-	namesIn(jobs, record string) ([]string, error)
-	// own returns a text with any mark of the job that this process is in, and that job's name if its mark can be lost.
-	own(ctx context.Context) (text, name string, _ error)
+	// namesOf returns the names of the job whose mark ends in record, and whose submission has printed that much. It fails if there is none.
+	namesOf(ctx context.Context, record, printed string) ([]string, error)
+	// fateOf tells of the job with such a name, whose mark is not in jobs.
+	fateOf(ctx context.Context, jobs, name string) fate
+	// own returns the job that this process is in, if any.
+	own(ctx context.Context) (listed, error)
+	// outputs returns a pattern for the default names of jobs' output, and the files that it knows running jobs to write.
+	outputs(ctx context.Context) (usual *regexp.Regexp, open []string)
 }
+
+// A nodeScheduler is one whose jobs reach their other nodes by ssh too.
+type nodeScheduler interface {
+	scheduler
+	// onNodes names the daemon that each node has, and the variable with a job's ID.
+	onNodes() (daemon, variable string)
+	// runningOn returns the user's jobs on a host.
+	runningOn(ctx context.Context, host string) ([]listed, error)
+}
+
+// A listed is what a scheduler says of one job.
+type listed struct {
+	id string
+	// text has any mark. name is the job's, if it may have lost one.
+	text, name string
+}
+
+// A fate is what has become of a job. Of two, the greater keeps its record.
+type fate int
+
+const (
+	nameless fate = iota // the name is not one that the scheduler can be asked about
+	ended                // it says that it does not know the job, or cannot run it again
+	mayRunYet
+)
 
 func schedulerOf(command []string) (scheduler, error) {
 	switch program := filepath.Base(command[0]); {
@@ -54,16 +86,6 @@ func recordIn(text string) (record string) {
 	return record
 }
 
-// fixedMarks is a part of each scheduler whose marks nobody can change. Its jobs need no name but the mark.
-type fixedMarks struct{}
-
-func (fixedMarks) namesIn(jobs, record string) ([]string, error) {
-	if !strings.Contains(jobs, record) {
-		return nil, errors.New("the job is not listed")
-	}
-	return []string{record + ".queued"}, nil
-}
-
 // withOptions returns a command that has options inserted after its first few words.
 func withOptions(ctx context.Context, command []string, after int, options ...string) *exec.Cmd {
 	c := exec.CommandContext(ctx, command[0], slices.Concat(command[1:after], options, command[after:])...)
@@ -71,11 +93,25 @@ func withOptions(ctx context.Context, command []string, after int, options ...st
 	return c
 }
 
+// errSilent matches the error of a scheduler's command that works here, but has had no answer.
+var errSilent = errors.New("the scheduler does not answer")
+
+// untilAnswered puts a question again for as long as the scheduler is silent.
+func untilAnswered[T any](ctx context.Context, question func(context.Context) (T, error)) (T, error) {
+	for {
+		answer, err := question(ctx)
+		if !errors.Is(err, errSilent) || timed.Sleep(ctx, time.Second) != nil {
+			return answer, err
+		}
+	}
+}
+
 // ask returns the output of a scheduler's command. Variables of the user's could hide jobs from squeue, or change how it writes a time.
 func ask(ctx context.Context, command ...string) (string, error) {
 	c := exec.CommandContext(ctx, "/usr/bin/env", command...)
 	c.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "SQUEUE_") })
 	c.Env = append(c.Env, "SLURM_TIME_FORMAT=%s", "PATH="+nearest("PATH"))
+	c.WaitDelay = time.Second
 	out, err := c.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("%s: %w: %s", command[0], err, strings.TrimSpace(string(exit.Stderr)))

@@ -11,12 +11,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/save"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A Request is what the user has asked for.
@@ -34,72 +41,115 @@ type Request struct {
 
 // Submit freezes the software and runs the command. If that fails, the error is an *exec.ExitError.
 func Submit(ctx context.Context, r Request) error {
-	s, err := schedulerOf(r.Command)
+	by, err := schedulerOf(r.Command)
 	if err != nil {
 		return err
 	}
-	record, err := choose(s, r.Software, r.Excluded)
+	record, err := choose(outputsOf(ctx, by), r.Software, r.Excluded)
 	if err != nil {
 		return err
 	}
-	dir, err := recordsOf(ctx, s)
+	memories, err := memory.Dir()
 	if err != nil {
 		return err
 	}
-	file := newRecordIn(dir)
-	command, err := s.marked(ctx, r.Command, markFor(file))
+	cluster, err := by.cluster(ctx)
 	if err != nil {
 		return err
 	}
+	file := newRecordIn(recordsOf(cluster))
+	command, err := by.marked(ctx, r.Command, markFor(filepath.Join(storeIn(memories), file)))
+	if err != nil {
+		return err
+	}
+	s, err := makeStore(storeIn(memories))
+	if err != nil {
+		return fmt.Errorf("nothing was submitted: %w", err)
+	}
+	defer s.Close()
 	prune := func() {
-		if err := prune(ctx, s, dir); err != nil && ctx.Err() == nil {
+		if err := s.prune(ctx, by, filepath.Dir(file)); err != nil && ctx.Err() == nil {
 			r.Notify("old versions stay for now: %v", err)
 		}
 	}
 	prune() // which may make room for the save
-	if err := r.freeze(ctx, &record, file); err != nil {
-		_ = os.Remove(file)
+	if err := r.freeze(ctx, s, &record, file); err != nil {
+		s.remove(file)
 		return fmt.Errorf("nothing was submitted: %w", err)
 	}
 	r.Frozen(record)
+	return run(ctx, by, command, func(ctx context.Context, printed string) error {
+		names, err := by.namesOf(ctx, filepath.Base(file), printed)
+		if err == nil {
+			err = s.link(file, names) // from then on the record goes when the job has gone
+		}
+		return err
+	}, prune)
+}
 
+// listingPatience is how long a submission waits for Slurm to list its job.
+const listingPatience = 2 * time.Minute
+
+// run runs the scheduler's command. It calls name until that succeeds or the command has ended, and then calls named.
+func run(ctx context.Context, by scheduler, command *exec.Cmd, name func(_ context.Context, printed string) error, named func()) error {
+	var printed transcript
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	if by == (pbs{}) && !slices.ContainsFunc(command.Args, interactive.MatchString) {
+		command.Stdout, command.WaitDelay = io.MultiWriter(&printed, os.Stdout), 10*time.Second // qsub may leave a daemon
+	}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if err := command.Start(); err != nil {
 		return err
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- command.Wait() }()
+	done := make(chan error, 1)
+	go func() {
+		err := command.Wait()
+		if errors.Is(err, exec.ErrWaitDelay) {
+			err = nil
+		}
+		done <- err
+	}()
 	// With an option such as --wait, the command lasts as long as the job, which may soon replace its mark.
 	for pause := time.Second / 8; ; pause *= 2 {
 		select {
-		case failure := <-ended:
-			err := noteQueued(context.WithoutCancel(ctx), s, file)
-			prune()
-			if failure == nil && errors.Is(err, errUnmarked) {
+		case failure := <-done:
+			naming, cancel := context.WithTimeout(context.WithoutCancel(ctx), listingPatience)
+			defer cancel()
+			err := name(naming, printed.String())
+			for failure == nil && errors.Is(err, errSilent) && naming.Err() == nil && timed.Sleep(ctx, time.Second) == nil {
+				err = name(naming, printed.String())
+			}
+			named()
+			switch {
+			case failure != nil || err == nil || by != (slurm{}): // no other scheduler's mark can be replaced
+				return failure
+			case errors.Is(err, errUnmarked):
 				return err
 			}
-			return failure
+			return fmt.Errorf("the job was submitted, but will run live code if its comment is replaced, so cancel it and submit it again: %w", err)
 		case <-time.After(pause):
-			if noteQueued(ctx, s, file) == nil {
-				prune()
-				return <-ended
+			if name(ctx, printed.String()) == nil {
+				named()
+				return <-done
 			}
 		}
 	}
 }
 
-// noteQueued gives a record the names by which the scheduler knows its job. From then on it goes when the job has gone.
-func noteQueued(ctx context.Context, s scheduler, file string) error {
-	jobs, err := s.jobs(ctx)
-	if err != nil {
-		return err
-	}
-	names, err := s.namesIn(jobs, filepath.Base(file))
-	for _, name := range names {
-		link := filepath.Join(filepath.Dir(file), name)
-		_ = os.Remove(link) // an earlier job may have had that name
-		err = errors.Join(err, os.Symlink(filepath.Base(file), link))
-	}
-	return err
+// A transcript keeps what a command prints. It can be read meanwhile.
+type transcript struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (t *transcript) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(p)
+}
+
+func (t *transcript) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
 }

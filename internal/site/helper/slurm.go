@@ -29,6 +29,10 @@ func SlurmJob() (j Job, whole bool, err error) {
 		}
 	}
 	j.Heterogeneous = os.Getenv("SLURM_HET_JOB_ID") != ""
+	var hasComment bool
+	if j.Comment, hasComment = os.LookupEnv("SLURM_JOB_COMMENT"); !hasComment {
+		j.Comment = rpc.NoComment
+	}
 	file := os.Getenv("SLURM_CONF")
 	// slurmd goes by the file as it was at its start, and staff may be editing it.
 	conf, err := readSlurmConf(file, os.Getenv("SLURM_CLUSTER_NAME"))

@@ -41,6 +41,8 @@ type Job struct {
 	Needs []string
 	// WorkDir is where the job was told to start, and Input is its standard input, if the scheduler says. Root only passes them on.
 	WorkDir, Input string
+	// Comment is that of Slurm's job as it began, or NoComment, so that the job need not ask for it. It is "" if that is not known.
+	Comment string
 	// Began is when the prolog ran. Records is the directory for the job's record, if the centre has one.
 	Began   time.Time
 	Records string

@@ -5,6 +5,9 @@ import (
 	"strconv"
 )
 
+// NoComment is what squeue shows for a job that has never had a comment. One that was cleared shows as "".
+const NoComment = "(null)"
+
 //go:embed slurm-cancel.sh
 var slurmCancel string
 

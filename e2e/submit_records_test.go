@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestARunThatCameBySSHGetsNoLiveCodeInAFrozenJob(t *testing.T) {
+	c := inCentre(t, freezing+`cat >/shared/job <<'END'
+#!/bin/bash
+for setting in "" SLURM_JOB_ID=$SLURM_JOB_ID SSH_CONNECTION=; do
+	ssh n2 $setting /shared/bin/treecache run -q --no-remember -- /projects/me/env/bin/python $PWD/train.py ssh || echo refused
+done
+END
+job=$(me treecache submit -- sbatch --parsable --hold --nodes=2 --error=/shared/logs/errors /shared/job)
+install 2; me scontrol release $job; await idle; cd /shared; cat logs/job.out; cat logs/errors >&2`)
+	assert.Equal(t, "refused\n1 ssh\n2 ssh\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "put SLURM_JOB_ID=")
+}
+
+// The jobs' own squeue times out whenever it is asked for a comment.
+func TestAtASiteAJobKnowsWhetherItIsFrozenWithoutAsking(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `mkdir fs; install -d -o scientist backing/me{,/work}; bindfs backing fs; cd fs/me/work
+`+smallVenv+`env=/shared/fs/me/env
+me() { as-user TREECACHE_MEMORY=/shared/fs/me/cache SBATCH_OUTPUT=/shared/%x.out SBATCH_ERROR=/shared/%x.err PATH=$env/bin:$PATH "$@"; }
+install -D /dev/stdin /shared/silent/squeue <<END
+#!/bin/sh
+case \$* in *Comment*) echo slurm_load_jobs error: Socket timed out >&2; exit 1 ;; esac
+exec $(command -v squeue) "\$@"
+END
+cat >/shared/job <<END
+#!/bin/bash
+export PATH=/shared/silent:\$PATH TREECACHE_MEMORY=/tmp/\$1
+treecache run -q -- python train.py \$1
+ssh \$SLURMD_NODENAME PATH=\$PATH treecache run -q --no-remember -- python $PWD/train.py \$1
+END
+jobs=$(me treecache submit -- sbatch --parsable --hold -J frozen /shared/job frozen)
+jobs+=,$(me sbatch --parsable --hold -J plain /shared/job plain),$(me sbatch --parsable --hold -J noted --comment=mine --export=PATH /shared/job noted)
+echo 'version = 2' >$package
+me scontrol release $jobs; await idle; cd /shared; cat {frozen,plain,noted}.out; cat *.err >&2; umount --lazy fs`, "treecache", release)
+		assert.Equal(t, "1 frozen\n1 frozen\n2 plain\n2 plain\n2 noted\n2 noted\n", c.stdout, c.stderr)
+	})
+}
