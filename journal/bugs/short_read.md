@@ -8,8 +8,13 @@ Case: `short_read`. Section: 12. Status: limit.
 
 **Cause.** Linux returns the bytes that it has copied from the page cache, and drops the error. `sendfile` does the same.
 
-**Fix.** None is possible in a FUSE server, which is asked for a read's parts one by one and is not told where the call ends. The job does fail, and the next read gives the error.
+**Fix.** The guard kills a caller whose `read`, `pread`, `readv` or `preadv` began before the page that has failed. `/proc` shows where the call began. A read that fails at its start still gets its error, and so does the next `sendfile`, whose callers must expect a short count.
+`TestAReadIsWholeOrFails` failed for those four calls without it.
 
-**Tried and wrong.** A build that opened every file for direct I/O gave up the page cache that ranks share, and was short all the same: 1,048,528 bytes of 64 MiB, with no error. To kill the reader would stop a rank sooner, but would also kill the many programs that read again and get the error.
+**Cost.** A program that would have read again, and handled the error, is killed. Its job had failed anyway.
 
-An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.
+**What remains,** and keeps this row a limit. A process with `TREECACHE_PLAIN_ERRORS=1` has asked never to be killed, and still gets the short count and then the error. The case's recorder sets that variable, so its script still shows.
+The same holds where `/proc` hides the call, and for `io_uring`.
+
+**Tried and wrong.** A build that opened every file for direct I/O gave up the page cache that ranks share, and was short all the same: 1,048,528 bytes of 64 MiB, with no error.
+This file once said that no fix was possible. That proof covered only the error code.
