@@ -43,3 +43,27 @@ me scontrol release $jobs; await idle; cd /shared; cat {frozen,plain,noted}.out;
 		assert.Equal(t, "1 frozen\n1 frozen\n2 plain\n2 plain\n2 noted\n2 noted\n", c.stdout, c.stderr)
 	})
 }
+
+func TestSbatchsTrialSeesEveryScriptAndSpoilsNone(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, freezing+`script() { echo '#!/bin/sh'; printf '#SBATCH %s\n' "$@"; echo /shared/ranks.sh made; }
+try() { me treecache submit -- sbatch --hold "$@" 2>&1 | grep -o 'leave out --clusters\|shorten it' || true; }
+script --quiet --clusters=other >/shared/elsewhere; try /shared/elsewhere; try </shared/elsewhere
+try --comment=$(printf %01000d 0) /shared/ranks.sh
+script --comment=$(printf %01000d 0) >/shared/long; try /shared/long
+ls /projects/me/cache/*/snapshots 2>/dev/null || echo unsaved
+script '-Q --comment=mine' >/shared/quiet; try /shared/quiet
+me bash -c 'treecache submit -- sbatch --hold <(cat /shared/quiet)' >&2
+squeue --noheader --format=%k | sed 's/treecache:.*/MARK/'
+install 2; me scontrol release $(squeue --noheader --format=%F | paste -sd,); await idle; ran; cd /shared`, release)
+		assert.Equal(t, "leave out --clusters\nleave out --clusters\nshorten it\nshorten it\nunsaved\nmine MARK\nmine MARK\n1 made\n1 made\n", c.stdout)
+	})
+}
+
+func TestARankOfAFrozenJobCanSubmitAnother(t *testing.T) {
+	c := inCentre(t, freezing+`on n1 sh -c 'umount /projects; bindfs /shared/backing /projects'
+echo 'import subprocess; subprocess.run("treecache submit -- sbatch --quiet -w n1 /shared/ranks.sh next".split(), check=True)' >driver.py
+job=$(me treecache submit -- sbatch --parsable --hold -w n1 --error=/shared/logs/errors --wrap='treecache run -q -- srun python driver.py')
+install 2; me scontrol release $job; await idle; cat /shared/logs/errors >&2; ran; cd /shared`)
+	assert.Equal(t, "2 next\n", c.stdout)
+}

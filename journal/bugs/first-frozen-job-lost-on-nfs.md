@@ -9,4 +9,4 @@ Case: `first-frozen-job-lost-on-nfs`. Group: `records`. Status: fixed.
 
 **Fix.** The way to the store, a link, a record and each version is renewed before it is used. A job that has never had a comment no longer looks for the store.
 
-**Test.** `TestAFirstFrozenJobFindsAStoreThatItsNodeHadMissed`, on real NFS.
+**Test.** `TestNamesThatAnNFSClientRemembersAreNotTakenForStorage`, on real NFS.

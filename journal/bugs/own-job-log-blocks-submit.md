@@ -7,6 +7,6 @@ Case: `own-job-log-blocks-submit`. Group: `first-week`. Status: fixed.
 
 **Cause.** Only the default names of output were known.
 
-**Fix.** `squeue` gives the files of the user's running jobs, and those stay live.
+**Fix.** `squeue` gives the files of the user's running jobs, and those stay live. If a job starts and makes its log during the save, the save starts again.
 
 **Test.** `TestWhateverIsLeftOutIsLive`.

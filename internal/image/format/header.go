@@ -75,6 +75,8 @@ type Marks struct {
 	IgnoresCase bool
 	// Layout is a sum of what an order put together, and is 0 if the save was given none.
 	Layout uint64
+	// LocksTested says that no file was saved while a writer had it locked.
+	LocksTested bool
 }
 
 // MaxPackages and MaxShallowest fit a header whatever else that holds.
@@ -101,7 +103,7 @@ func (h Header) Encode() []byte {
 	b := make([]byte, HeaderSize)
 	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields).
 		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages).Text(h.Shallowest).
-		Uint(uint64(h.DataFiles)).Bool(h.IgnoresCase).Uint(h.Layout))
+		Uint(uint64(h.DataFiles)).Bool(h.IgnoresCase).Uint(h.Layout).Bool(h.LocksTested))
 	sum := sumOf(b[:HeaderSize-sumSize])
 	copy(b[HeaderSize-sumSize:], sum[:])
 	return b
@@ -135,7 +137,7 @@ func ParseHeader(b []byte, size int64) (Header, error) {
 		Manifest: readBlock(r, MaxTable), Chunks: readBlock(r, MaxTable),
 		Marks: Marks{
 			Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text(), Shallowest: rest.Text(), DataFiles: readSize(rest),
-			IgnoresCase: rest.Bool(), Layout: rest.Uint(),
+			IgnoresCase: rest.Bool(), Layout: rest.Uint(), LocksTested: rest.Bool(),
 		},
 	}
 	switch {

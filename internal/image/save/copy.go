@@ -69,6 +69,9 @@ func (c *copier) reads(ctx context.Context, leaves []*node) iter.Seq[task[part]]
 	// A small file is read along with its entry, unless the previous snapshot may have it.
 	stat := func(n *node) (part, error) {
 		content, err := c.stat(ctx, n, n.previous == 0)
+		if _, reused := c.old.extents(n); err == nil && reused && n.Entry.IsFile() && n.Entry.Size > 0 && !c.old.Marks().LocksTested {
+			err = c.testLock(ctx, n)
+		}
 		return partOf(n, 0, content), err
 	}
 	return func(yield func(task[part]) bool) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -36,4 +37,23 @@ func TestASaveRefusesAFileThatAWriterHasLocked(t *testing.T) {
 			s.requireSame(f)
 		})
 	}
+}
+
+func TestASaveTestsTheLocksThatAnEarlierReleaseDidNot(t *testing.T) {
+	s := newSite(t, map[string][]byte{"file": []byte("half")})
+	s.save()
+	s.settle()
+	s.remark(func(m *format.Marks) { m.LocksTested = false })
+	writer, err := os.Open(s.at("file"))
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, unix.Flock(int(writer.Fd()), unix.LOCK_EX))
+
+	_, err = Save(t.Context(), s.dir, s.out, Choices{}, unlimited, new(Progress))
+	require.ErrorContains(t, err, s.at("file"))
+
+	require.NoError(t, unix.Flock(int(writer.Fd()), unix.LOCK_UN))
+	f, progress := s.save()
+	require.True(t, f.Marks().LocksTested)
+	require.Zero(t, progress.Read.Load())
 }

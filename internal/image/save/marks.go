@@ -22,7 +22,7 @@ const fewShallowest = 8
 
 // marksOf completes marks with what the nodes of a tree show.
 func marksOf(nodes []*node, marks format.Marks) format.Marks {
-	marks.DataFiles = dataFiles(nodes)
+	marks.DataFiles, marks.LocksTested = dataFiles(nodes), true
 	var named []string
 	for _, n := range nodes {
 		if marks.Newest.Before(n.Entry.Ctime) {

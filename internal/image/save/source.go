@@ -65,10 +65,15 @@ func (s *source) ask(name string, call func(buf []byte) (item.Answer, error)) (i
 	return a, err
 }
 
-func (s *source) changed(name string) error {
-	return fmt.Errorf("%q changed while the tree was being read, or is stamped with a time yet to come: "+
-		"try again when nothing is writing to %q", name, s.dir)
+// A ChangedError says that Path has changed while the tree was being read.
+type ChangedError struct{ Path, tree string }
+
+func (e ChangedError) Error() string {
+	return fmt.Sprintf("%q changed while the tree was being read, or is stamped with a time yet to come: "+
+		"try again when nothing is writing to %q", e.Path, e.tree)
 }
+
+func (s *source) changed(name string) error { return ChangedError{name, s.dir} }
 
 // deny swallows err if it is EACCES, and records on n what the user may not do. It returns any other error.
 func (n *node) deny(what format.Denial, err error) error {
@@ -128,6 +133,15 @@ func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, erro
 	return a.Body, err
 }
 
+// testLock fails if a writer has n locked. A read of n's last bytes does so too.
+func (s *source) testLock(ctx context.Context, n *node) error {
+	name := n.path()
+	_, err := s.ask(name, func(buf []byte) (item.Answer, error) {
+		return s.Range(ctx, item.Key{Kind: item.KindLock, Path: name}, n.Entry, buf)
+	})
+	return n.deny(format.DenyRead, err)
+}
+
 // inspect is Inspect, within the limit on calls.
 func (s *source) inspect(ctx context.Context, name string, e item.Entry, look func(link string) error) error {
 	_, err := s.ask(name, func([]byte) (item.Answer, error) { return item.Answer{}, s.Inspect(ctx, name, e, look) })
@@ -162,6 +176,8 @@ func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error)
 
 // A restless error says that the tree's top changed before anything had been read.
 type restless struct{ error }
+
+func (r restless) Unwrap() error { return r.error }
 
 // scanAtRest returns a source from start and its tree, and starts again while the top is restless.
 // Other saves and launches change it for a moment, if that is where they read storage's clock.

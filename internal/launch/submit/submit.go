@@ -37,6 +37,8 @@ type Request struct {
 	// Frozen is called once all is saved, just before the command runs.
 	Frozen func(Record)
 	Notify func(format string, args ...any)
+
+	by scheduler
 }
 
 // Submit freezes the software and runs the command. If that fails, the error is an *exec.ExitError.
@@ -45,6 +47,7 @@ func Submit(ctx context.Context, r Request) error {
 	if err != nil {
 		return err
 	}
+	r.by = by
 	record, err := choose(outputsOf(ctx, by), r.Software, r.Excluded)
 	if err != nil {
 		return err

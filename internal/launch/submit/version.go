@@ -43,7 +43,7 @@ func (r Request) matchesStorage(ctx context.Context, s store, version string) bo
 	}
 	defer f.Close()
 	snapshot, err := image.Read(f)
-	if err != nil {
+	if err != nil || !snapshot.Marks().LocksTested {
 		return false
 	}
 	differences, _, err := save.Diff(ctx, &image.File{Snapshot: snapshot, Closer: f}, r.Storage, r.Progress)
