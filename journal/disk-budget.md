@@ -8,13 +8,16 @@ Blocks beyond it are punched out: empty ones, then copies in transit, then kept 
 
 | question | answer | what was rejected |
 |---|---|---|
-| What does a refused write mean? | What `statfs` then calls free is not ours. It is taken off the room from then on, and the reserve is at most half of what is left. | A fixed cap at half of the file would not fall as the job writes into the same quota. |
+| What does a refused write mean? | What `statfs` then calls free is not ours. It is taken off the room. Under a quota the budget is then half of the room. | A fixed cap at half of the file would not fall as the job writes into the same quota. |
 | For how long? | `EDQUOT` for the life of the cache process, `ENOSPC` for a minute. | To forget a quota is to fill it again. But a disk can be full for an instant, as during a failed `fallocate`. |
 | Which copies go? | Only those that have a block. | To shed by bytes alone would drop every copy in RAM, at each look, once copies with no fetch left filled the budget. |
 | How often does it look? | Before a writer of 4 GiB/s could use what is free: every 50 ms to 1 s. | Each second, as before, leaves a small disk's reserve to a writer of 500 MB/s. |
 | What happens to a shed item? | It is placed again, so its next replica's copy becomes the first. | |
 
 The room of the replica can now shrink during an offer, so `room.reserve` stops at the rank that the offer may displace.
+
+**What failed.** The first version (2a9c4117) still lost the output in 2 of 13 runs of the quota's case. Within about 100 KiB of a quota, btrfs refuses to punch a hole, or to truncate.
+To try again, even after `fsync`, did not help. It does free a whole file, so on btrfs the cache holds 4 MiB in a file with no name, closes that if a punch is refused, and punches again.
 
 ## What it costs
 

@@ -6,12 +6,15 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/fstype"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 const (
@@ -43,32 +46,26 @@ type refusal struct {
 
 // A budget says how large the cache's file may be.
 type budget struct {
-	// reserve is what the cache leaves free, and most the most room that it has seen.
-	reserve, most int64
-	// withheld is what statfs called free when a write was last refused. Unless a quota refused it, that counts only until a time.
+	// reserve is what the cache leaves free.
+	reserve int64
+	// withheld is what statfs called free at the last refusal.
 	withheld int64
-	until    time.Time
+	last     refusal
 }
 
-func (b *budget) refuse(r refusal, u usage) {
-	if b.withheld, b.until = u.free, r.began.Add(fullFor); r.quota {
-		b.until = time.Time{}
-	}
-}
+func (b *budget) refuse(r refusal, u usage) { b.last, b.withheld = r, u.free }
 
 // allow returns the file's greatest size, and the room that the job's files leave for it and for their own growth.
 // However much those take, the cache may have about a quarter of that room, which the job's input may need.
 func (b *budget) allow(u usage, now time.Time) (size, room int64) {
 	const margin = 256 << 20 // more than the fastest writer takes between two looks
-	if !b.until.IsZero() && now.After(b.until) {
-		b.withheld = 0
+	if room = u.own + u.free; b.last.quota || now.Sub(b.last.began) < fullFor {
+		room -= b.withheld
 	}
-	b.most = max(b.most, u.own+u.free)
-	room, reserve := u.own+u.free-b.withheld, b.reserve
-	if b.withheld > 0 { // the reserve was planned for a larger disk
-		reserve = min(reserve, (b.most-b.withheld)/2)
+	if b.last.quota { // the reserve was planned for a larger disk
+		return max(room/2, 0), room
 	}
-	return max(room-reserve, (room-margin)/4, 0), room
+	return max(room-b.reserve, (room-margin)/4, 0), room
 }
 
 // KeepToBudget fits the cache's file, which may be nil, to the room on its disk until ctx ends. It leaves reserve
@@ -79,6 +76,9 @@ func (s *Store) KeepToBudget(ctx context.Context, file *os.File, reserve int64, 
 		return
 	}
 	b, gaveBack := budget{reserve: reserve}, time.Time{}
+	ballast := newBallast(file)
+	defer ballast.Close()
+	var unpunched []uint32
 	for wait := time.Duration(0); ; {
 		var refused refusal
 		select {
@@ -102,8 +102,10 @@ func (s *Store) KeepToBudget(ctx context.Context, file *os.File, reserve int64, 
 			blocks = append(blocks, more...)
 		}
 		if len(blocks) > 0 {
-			punch(file, blocks)
 			gaveBack = time.Now()
+		}
+		if unpunched = punch(file, append(s.stillCeded(unpunched), blocks...)); len(unpunched) > 0 {
+			_ = ballast.Close() // it may be nil, or closed
 		}
 		if u.own > 0 && (excess == 0 || len(blocks) > 0) { // so it has something to give
 			wait = max(soonestLook, time.Duration(min(room-u.own, fastestWriter))*latestLook/fastestWriter)
@@ -135,27 +137,61 @@ func (s *Store) resize(size int64) (blocks []uint32, excess int64) {
 	return blocks, int64(max(t.taken(Last)-t.size(), 0)) * segmentSize
 }
 
-// punch frees blocks of a file. Where it cannot, the file only stops growing.
-func punch(file *os.File, blocks []uint32) {
+// newBallast returns a file with no name beside the cache's, if its disk needs room to free any. Closing it gives that room.
+func newBallast(beside *os.File) *os.File {
+	const size = 4 << 20
+	var fs unix.Statfs_t
+	name, err := os.Readlink(procfs.ByDescriptor(beside))
+	if err != nil || unix.Fstatfs(int(beside.Fd()), &fs) != nil || !fstype.MediumOf(fs).PunchTakesRoom {
+		return nil
+	}
+	ballast, err := os.OpenFile(filepath.Dir(name), os.O_WRONLY|unix.O_TMPFILE, 0o600)
+	if err == nil {
+		_ = unix.Fallocate(int(ballast.Fd()), 0, 0, size) // or else the cache will get no room either
+	}
+	return ballast
+}
+
+// stillCeded returns those of blocks that have not come into use again.
+func (s *Store) stillCeded(blocks []uint32) []uint32 {
+	if len(blocks) == 0 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.disk.ceded), func(block uint32) bool {
+		_, found := slices.BinarySearch(blocks, block)
+		return !found
+	})
+}
+
+// punch frees blocks of a file. It returns, in order, those that the disk had no room to free.
+// Where no hole can be made, the file only stops growing.
+func punch(file *os.File, blocks []uint32) (left []uint32) {
 	slices.Sort(blocks)
 	for len(blocks) > 0 {
 		run := 1
 		for run < len(blocks) && blocks[run] == blocks[run-1]+1 {
 			run++
 		}
-		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(blocks[0]-1)*segmentSize, int64(run)*segmentSize)
+		err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(blocks[0]-1)*segmentSize, int64(run)*segmentSize)
+		if isRefusal(err) {
+			left = append(left, blocks[:run]...)
+		}
 		blocks = blocks[run:]
 	}
+	return left
 }
+
+func isRefusal(err error) bool { return errors.Is(err, unix.EDQUOT) || errors.Is(err, unix.ENOSPC) }
 
 // noteRefusal reports whether a write failed for lack of room, and if so tells KeepToBudget.
 func (d *disk) noteRefusal(err error, began time.Time) bool {
-	quota := errors.Is(err, unix.EDQUOT)
-	if !quota && !errors.Is(err, unix.ENOSPC) {
+	if !isRefusal(err) {
 		return false
 	}
 	select {
-	case d.refusals <- refusal{began, quota}:
+	case d.refusals <- refusal{began, errors.Is(err, unix.EDQUOT)}:
 	default:
 	}
 	return true

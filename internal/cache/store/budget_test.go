@@ -2,10 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -34,14 +38,14 @@ func TestTheBudgetFollowsTheRoomOnTheDisk(t *testing.T) {
 	require.EqualValues(t, 300, allowed(b, 10, 390), "space has returned")
 
 	b.refuse(refusal{began: now}, usage{40 * GiB, 360 * GiB})
-	require.EqualValues(t, 20, allowed(b, 40, 360))
+	require.EqualValues(t, 9, allowed(b, 40, 360))
 	now = now.Add(2 * fullFor)
 	require.EqualValues(t, 300, allowed(b, 20, 380), "the disk was full only for a while")
 
 	b.refuse(refusal{began: now, quota: true}, usage{40 * GiB, 360 * GiB})
 	now = now.Add(time.Hour)
 	require.EqualValues(t, 20, allowed(b, 20, 380))
-	require.EqualValues(t, 10, allowed(b, 20, 370), "the job's files count against the quota")
+	require.EqualValues(t, 15, allowed(b, 20, 370), "the job's files count against the quota")
 	require.EqualValues(t, 20, allowed(b, 10, 390))
 }
 
@@ -133,4 +137,39 @@ func TestACacheOfTerabytesHasARowForEachChunkAndStartsSmall(t *testing.T) {
 	require.Greater(t, f.Rows(), f.Capacity()/segmentSize*4)
 	require.Less(t, taken(t, f.memory), int64(8<<20))
 	require.Less(t, after.Mallocs-before.Mallocs, uint64(size/segmentSize/100))
+}
+
+func TestACacheGivesRoomBackThoughBtrfsIsAtItsQuota(t *testing.T) {
+	const quota = 48 << 20
+	dir := t.TempDir()
+	format := exec.Command("sh", "-ec", `truncate -s 256M image; mkfs.btrfs -q image; mkdir disk; mount -o loop image disk
+		btrfs quota enable disk; btrfs subvolume create disk/own; btrfs qgroup limit "$0" disk/own`, fmt.Sprint(quota))
+	format.Dir = dir
+	t.Cleanup(func() { _ = syscall.Unmount(dir+"/disk", syscall.MNT_DETACH) })
+	if out, err := format.CombinedOutput(); err != nil {
+		t.Skipf("cannot mount btrfs: %v: %s", err, out)
+	}
+	file := NewFile(dir + "/disk/own/cache")
+	defer file.Close()
+	f := newFixture(t, diskCacheSize, testSize, file)
+	go f.KeepToBudget(t.Context(), file, 1, func(int64) {})
+	require.Eventually(t, func() bool { return hasBallast(dir) }, time.Minute, time.Millisecond)
+	var err error
+	for at := int64(0); err == nil; at += page {
+		_, err = file.WriteAt(make([]byte, page), at)
+	}
+	require.ErrorIs(t, err, syscall.EDQUOT)
+	require.NoError(t, file.Sync())
+	f.disk.noteRefusal(err, time.Now())
+	require.Eventually(t, func() bool { return taken(t, file) < quota*3/4 }, time.Minute, time.Millisecond)
+}
+
+// hasBallast reports whether this process holds a file with no name below dir that takes room.
+func hasBallast(dir string) bool {
+	open, _ := filepath.Glob("/proc/self/fd/*")
+	return slices.ContainsFunc(open, func(fd string) bool {
+		var stat syscall.Stat_t
+		name, _ := os.Readlink(fd)
+		return strings.HasPrefix(name, dir) && syscall.Stat(fd, &stat) == nil && stat.Nlink == 0 && stat.Blocks > 0
+	})
 }

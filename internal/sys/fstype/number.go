@@ -10,11 +10,14 @@ type Medium struct {
 	InMemory, Pipes bool
 	// Overlay is as in Traits.
 	Overlay bool
+	// PunchTakesRoom says that at a quota it frees only whole files.
+	PunchTakesRoom bool
 }
 
 var media = map[int64]Medium{
 	unix.TMPFS_MAGIC:           {InMemory: true},
 	unix.RAMFS_MAGIC:           {InMemory: true},
+	unix.BTRFS_SUPER_MAGIC:     {PunchTakesRoom: true},
 	unix.PIPEFS_MAGIC:          {Pipes: true},
 	unix.OVERLAYFS_SUPER_MAGIC: {Overlay: true},
 	unix.NFS_SUPER_MAGIC:       {Remote: "NFS"},
