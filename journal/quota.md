@@ -1,5 +1,7 @@
 # How a launch memory learns its quota
 
+**The probe that this page describes is gone.** It could [refuse another job's write](bugs/probe-refuses-other-jobs-write.md), and no probe is sound. The first option below is now the rule wherever the quota cannot be read.
+
 **Problem.** A memory must leave as much of the user's quota free as it takes, and `statfs` shows no quota. So it had storage set the room aside for an instant, each time that it grew.
 [The job's own write could be refused in that instant](bugs/memory-probe-takes-quota.md).
 

@@ -3,11 +3,8 @@ package memory
 // This file finds out how much of the user's quota is free. Statfs does not show that. See journal/quota.md.
 
 import (
-	"errors"
-	"io/fs"
 	"math"
 	"os"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,16 +14,9 @@ import (
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
-// ProbedFile returns the file that spares later launches of m's program the probe. A launch that has more to store removes it.
-func ProbedFile(m job.Memory) string { return m.Trace + ".probed" }
-
 // planQuota returns the quota that m goes by. Where none can be seen, only a size that the user has chosen is safe.
 func planQuota(spec *job.Spec, m job.Memory, sized bool) job.Quota {
-	deadline := time.Now().Add(Patience(spec) / 2)
-	if spec.Lasting { // the job's processes are running already
-		deadline = time.Time{}
-	}
-	quota, late := timed.Call(Patience(spec), func() (job.Quota, error) { return findQuota(m, deadline), nil })
+	quota, late := timed.Call(Patience(spec), func() (job.Quota, error) { return findQuota(m), nil })
 	switch {
 	case late == nil && quota.State != job.QuotaHidden:
 		return quota
@@ -36,9 +26,8 @@ func planQuota(spec *job.Spec, m job.Memory, sized bool) job.Quota {
 	return job.Quota{State: job.QuotaHidden}
 }
 
-// findQuota returns what can be known of the quota on m's storage. It begins no probe after the deadline,
-// since a write of the job's could be refused during one.
-func findQuota(m job.Memory, deadline time.Time) job.Quota {
+// findQuota returns what can be read of the quota on m's storage.
+func findQuota(m job.Memory) job.Quota {
 	label, err := os.OpenFile(m.Dir+"/"+LabelName, os.O_WRONLY, 0)
 	if err != nil { // the scribe will meet the same failure, and report it
 		return job.Quota{State: job.QuotaNone}
@@ -48,22 +37,10 @@ func findQuota(m job.Memory, deadline time.Time) job.Quota {
 		return job.Quota{State: job.QuotaKnown, Free: free}
 	}
 	var disk unix.Statfs_t
-	switch err := unix.Fstatfs(int(label.Fd()), &disk); {
-	case err == nil && fstype.MediumOf(disk).InMemory: // a probe would take all that memory
+	if unix.Fstatfs(int(label.Fd()), &disk) == nil && fstype.MediumOf(disk).InMemory {
 		return job.Quota{State: job.QuotaNone}
-	case time.Now().After(deadline), errors.Is(unix.Fallocate(int(label.Fd()), 0, 0, 1), unix.EOPNOTSUPP):
-		return job.Quota{State: job.QuotaHidden}
 	}
-	mark, err := os.OpenFile(ProbedFile(m), os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return job.Quota{State: job.QuotaUnprobed}
-	}
-	mark.Close() // if it could not be made, the probe will find no room either
-	most := 2 * min(m.Size, math.MaxInt64/4)
-	if disk.Blocks > 0 { // other users need the rest meanwhile
-		most = min(most, int64(disk.Bavail)*disk.Bsize/2)
-	}
-	return job.Quota{State: job.QuotaKnown, Free: probeQuota(m.Dir, most, deadline)}
+	return job.Quota{State: job.QuotaHidden}
 }
 
 // readQuota asks the kernel how much more the user and their group may write beside file. That
@@ -87,23 +64,4 @@ func readQuota(file *os.File) (free int64, _ error) {
 		}
 	}
 	return free, nil
-}
-
-// probeQuota returns how many bytes storage sets aside in dir, of most, half of that, and so on. It gives them back at once.
-func probeQuota(dir string, most int64, deadline time.Time) int64 {
-	const least = 1 << 20
-	probe, err := os.CreateTemp(dir, TemporaryName)
-	if err != nil {
-		return 0
-	}
-	defer probe.Close()
-	_ = os.Remove(probe.Name()) // or else a later launch does
-	for size := most; size >= least && time.Now().Before(deadline); size /= 2 {
-		refused := unix.Fallocate(int(probe.Fd()), 0, 0, size)
-		_ = probe.Truncate(0) // a server may free a removed file only later
-		if refused == nil {
-			return size
-		}
-	}
-	return 0
 }

@@ -64,140 +64,52 @@ func TestInputThatLiesInTheSoftwareIsNotRemembered(t *testing.T) {
 }
 
 // planIn gives s a memory in home, as a launch does before its ranks start.
-func (s *site) planIn(home string, spec job.Spec, size int64) {
+func (s *site) planIn(home string, size int64) {
 	s.Setenv(memory.Variable, home)
-	spec.Software, spec.Deadline = s.memory.Dirs, time.Hour
 	var err error
-	s.memory, err = memory.Plan(&spec, nil, size, nil)
+	s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs, Deadline: time.Hour}, nil, size, nil)
 	require.NoError(s, err)
 }
 
-// An allocatingNode is a quotaNode that can also be asked for room, which it grants if it has that much. It counts such probes.
+// An allocatingNode shows no quota. It would set room aside, and counts such requests.
 type allocatingNode struct {
-	quotaNode
-	probes *atomic.Int64
-}
-
-// homeWithQuota returns a directory of allocatingNodes.
-func homeWithQuota(t *testing.T, quota int64) (home string, left, probes *atomic.Int64) {
-	left, probes = new(atomic.Int64), new(atomic.Int64)
-	left.Store(quota)
-	return mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &allocatingNode{quotaNode{n, left}, probes} }), left, probes
+	*fs.LoopbackNode
+	requests *atomic.Int64
 }
 
 func (n allocatingNode) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
-	return &allocatingNode{quotaNode{child.(*fs.LoopbackNode), n.left}, n.probes}
+	return &allocatingNode{child.(*fs.LoopbackNode), n.requests}
 }
 
-func (n allocatingNode) Allocate(_ context.Context, _ fs.FileHandle, _, size uint64, _ uint32) syscall.Errno {
-	if size > 1 {
-		n.probes.Add(1)
-	}
-	if int64(size) > n.left.Load() {
-		return syscall.EDQUOT
-	}
+func (n allocatingNode) Allocate(context.Context, fs.FileHandle, uint64, uint64, uint32) syscall.Errno {
+	n.requests.Add(1)
 	return 0
 }
 
-func TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow(t *testing.T) {
+func TestWhereAQuotaCannotBeReadAMemoryTakesOnlyASizeThatTheUserChose(t *testing.T) {
+	s, requests := newSite(t), new(atomic.Int64)
+	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &allocatingNode{n, requests} })
+	s.planIn(home, 0)
+	s.launch()
+	assert.Empty(t, s.segments())
+	s.planIn(home, memory.DefaultSize)
+	s.launch()
+	assert.NotEmpty(t, s.segments())
+	assert.Zero(t, requests.Load(), "another job's write could be refused while room is set aside")
+}
+
+func TestAMemoryLeavesHalfOfAKnownQuota(t *testing.T) {
 	const quota = 10 << 20 // the software takes 7
-	s := newSite(t)
-	home, left, probes := homeWithQuota(t, quota)
+	s, left := newSite(t), new(atomic.Int64)
+	left.Store(quota)
+	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &quotaNode{n, left} })
 	for range 4 {
-		s.planIn(home, job.Spec{}, 0)
-		before := probes.Load()
+		s.planIn(home, 0)
+		s.memory.Quota = job.Quota{State: job.QuotaKnown, Free: left.Load()}
 		s.launch()
-		assert.Equal(t, before, probes.Load(), "the job's own write could be refused during a probe")
 		assert.GreaterOrEqual(t, left.Load(), int64(quota/2))
 		assert.NotEmpty(t, s.segments(), "what fits is still remembered")
 	}
-}
-
-func TestALaunchProbesOnlyIfItIsTheFirstOrTheLastHadMoreToStore(t *testing.T) {
-	s := newSite(t)
-	home, _, probes := homeWithQuota(t, 1<<40)
-	launch := func() (probed bool, read int64) {
-		probes.Store(0)
-		s.planIn(home, job.Spec{}, 0)
-		_, read = s.launch()
-		return probes.Load() > 0, read
-	}
-	expect := func(wantProbe bool, wantRead int) {
-		t.Helper()
-		probed, read := launch()
-		assert.Equal(t, wantProbe, probed)
-		assert.EqualValues(t, wantRead, read)
-	}
-	probed, _ := launch()
-	require.True(t, probed)
-	expect(false, 0)
-	s.write("env/d0/new", "new")
-	expect(false, len("new"))
-	expect(true, len("new"))
-	expect(false, 0)
-}
-
-func TestACacheThatStartsUnderARunningJobNeverProbes(t *testing.T) {
-	s := newSite(t)
-	home, _, probes := homeWithQuota(t, 1<<40)
-	s.planIn(home, job.Spec{Lasting: true}, 0)
-	s.launch()
-	assert.Empty(t, s.segments())
-	s.planIn(home, job.Spec{Lasting: true}, memory.DefaultSize)
-	s.launch()
-	assert.NotEmpty(t, s.segments())
-	assert.Zero(t, probes.Load())
-}
-
-// A smallDisk always has smallDiskFree bytes free, and notes the most that it is asked to set aside.
-type smallDisk struct {
-	*fs.LoopbackNode
-	asked *atomic.Uint64
-}
-
-const smallDiskFree = 40 << 20
-
-func (n smallDisk) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
-	return &smallDisk{child.(*fs.LoopbackNode), n.asked}
-}
-
-func (smallDisk) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
-	*out = fuse.StatfsOut{Bsize: 4096, Blocks: smallDiskFree / 4096, Bavail: smallDiskFree / 4096}
-	return 0
-}
-
-func (n smallDisk) Allocate(_ context.Context, _ fs.FileHandle, _, size uint64, _ uint32) syscall.Errno {
-	n.asked.Store(max(n.asked.Load(), size))
-	return 0
-}
-
-func TestTheProbeForAQuotaLeavesHalfOfTheFreeSpace(t *testing.T) {
-	s, asked := newSite(t), new(atomic.Uint64)
-	s.planIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &smallDisk{n, asked} }), job.Spec{}, 0)
-	assert.Positive(t, newStore(s.memory, nil).makeRoom(smallDiskFree, 0))
-	assert.EqualValues(t, smallDiskFree/2, asked.Load())
-}
-
-// A blindNode cannot be asked for room, as NFS 3 cannot.
-type blindNode struct{ *fs.LoopbackNode }
-
-func (blindNode) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
-	return &blindNode{child.(*fs.LoopbackNode)}
-}
-
-func (blindNode) Allocate(context.Context, fs.FileHandle, uint64, uint64, uint32) syscall.Errno {
-	return syscall.EOPNOTSUPP
-}
-
-func TestWhereAQuotaCannotBeSeenAMemoryTakesOnlyASizeThatTheUserChose(t *testing.T) {
-	s := newSite(t)
-	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &blindNode{n} })
-	s.planIn(home, job.Spec{}, 0)
-	s.launch()
-	assert.Empty(t, s.segments())
-	s.planIn(home, job.Spec{}, memory.DefaultSize)
-	s.launch()
-	assert.NotEmpty(t, s.segments())
 }
 
 func TestAHiddenQuotaIsNoWarningToAJobWhoseEnvironmentIsFrozen(t *testing.T) {

@@ -84,12 +84,8 @@ func (s *store) nextSegment() string {
 // create makes the draft of the next segment, unless another job has since this one began. Of many
 // jobs that fetch the same at once, one thus writes it. That takes no lock, which storage may lack.
 func (s *store) create() (*os.File, error) {
-	switch s.Quota.State {
-	case job.QuotaHidden:
+	if s.Quota.State == job.QuotaHidden {
 		return nil, errHidden
-	case job.QuotaUnprobed:
-		_ = os.Remove(memory.ProbedFile(s.Memory)) // another job may have been quicker
-		return nil, errUnprobed
 	}
 	own, err := memory.Make(s.Dir) // the user may have cleared it
 	if err != nil {

@@ -33,10 +33,9 @@ const (
 )
 
 var (
-	errFull     = errors.New("it may take no more room")
-	errBusy     = errors.New("another job is adding to it")
-	errHidden   = errors.New("its storage does not show how much of your quota is free")
-	errUnprobed = errors.New("the next launch will probe the quota")
+	errFull   = errors.New("it may take no more room")
+	errBusy   = errors.New("another job is adding to it")
+	errHidden = errors.New("its storage does not show how much of your quota is free")
 )
 
 // A Cache is the job's items. It must never fetch one a second time for the memory writer.
@@ -267,7 +266,8 @@ func (s *Writer) stop(err error) {
 	advice := fmt.Sprintf("set %s to a directory on shared storage that you can write", memory.Variable)
 	switch {
 	case errors.Is(err, errHidden):
-		advice = fmt.Sprintf("every launch reads all of its software from storage until you set %s to what you can spare, such as 8GiB", memory.SizeVariable)
+		advice = fmt.Sprintf("every launch reads all of its software from storage; to avoid that, submit the job with \"treecache submit\", "+
+			"or set %s to a size that you can spare, such as 8GiB, which is not checked against your quota", memory.SizeVariable)
 	case errors.Is(err, errFull):
 		advice = fmt.Sprintf("launch memories take at most %s (%s), and leave as much of your quota and of the disk free as they take", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
 	case errors.Is(err, syscall.EDQUOT):
@@ -288,5 +288,5 @@ func (s *Writer) worthAWarning(err error) bool {
 		isSaved := func(e job.Environment) bool { return s.spec.Saved(e.Real) }
 		return len(s.spec.FrozenEnvironment) == 0 && !slices.ContainsFunc(s.spec.Environments, isSaved)
 	}
-	return !errors.Is(err, errBusy) && !errors.Is(err, errUnprobed)
+	return !errors.Is(err, errBusy)
 }
