@@ -24,7 +24,7 @@ func TestSizesAreReadAsPeopleTypeThem(t *testing.T) {
 }
 
 func TestEveryDurationFlagReadsTimesAsPeopleTypeThem(t *testing.T) {
-	widenDurations(rootCommand)
+	readAsTyped(rootCommand)
 	for line, name := range map[string]string{"run": "deadline", "start": "start-timeout", "doctor": "clock-skew", "snapshot prune": "older-than"} {
 		c, _, err := rootCommand.Find(strings.Fields(line))
 		require.NoError(t, err)

@@ -57,7 +57,7 @@ func main() {
 }
 
 func execute() error {
-	widenDurations(rootCommand)
+	readAsTyped(rootCommand)
 	switch c, _, _ := rootCommand.Find(os.Args[1:]); c.Name() {
 	case "exec": // it becomes a rank, so it keeps to the first thread and catches no signal
 		return rootCommand.Execute()

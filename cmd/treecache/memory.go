@@ -94,6 +94,8 @@ func (f *jobFlags) planPacks(m *job.Memory, mounts storage.Mounts) error {
 	}
 	if point, shared := mounts.Shared(dir); shared && !mounts.Local(dir) {
 		notify("--packs-dir: ignoring %q: it is on the shared storage at %q, and must be each node's own", dir, point)
+	} else if f.packsSize > 0 && f.packsSize < kept.PackSize {
+		notify("--packs-dir: ignoring %q: no pack fits in a --packs-size of %d bytes; write a unit, as in 8GiB", dir, f.packsSize)
 	} else {
 		m.Packs, m.PacksSize = dir, cmp.Or(int64(f.packsSize), kept.DefaultSize)
 	}

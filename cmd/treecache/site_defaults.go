@@ -48,7 +48,7 @@ func applySiteDefaults(c *cobra.Command) error {
 func unflaggedLaunch() (*launchFlags, *cobra.Command) {
 	f, c := new(launchFlags), new(cobra.Command)
 	f.register(c)
-	widenDurations(c)
+	readAsTyped(c)
 	return f, c
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"runtime/debug"
 	"time"
 
@@ -43,7 +45,7 @@ each version is complete in itself.`,
 			if err := storage.check(c); err != nil {
 				return err
 			}
-			order, err := readSaveOrder(orderFile)
+			order, err := readSaveOrder(orderFile, out)
 			if err != nil {
 				return err
 			}
@@ -108,7 +110,8 @@ func (f *storageFlags) check(c *cobra.Command) error {
 // longestOrder is room for over a million paths.
 const longestOrder = 200e6
 
-func readSaveOrder(file string) ([]item.Key, error) {
+// readSaveOrder reads the order for a save of the snapshot out.
+func readSaveOrder(file, out string) ([]item.Key, error) {
 	if file == "" {
 		return nil, nil
 	}
@@ -131,7 +134,12 @@ func readSaveOrder(file string) ([]item.Key, error) {
 	if len(order) == 0 {
 		return nil, fmt.Errorf("--order %q is empty", file)
 	}
-	return order, nil
+	dir, err := filepath.Abs(versions.Dir(out))
+	dir = job.ResolvedAsFarAsItExists(dir)
+	if slices.ContainsFunc(order, func(key item.Key) bool { return key.Kind == item.KindChunk && job.Within(key.Path, dir) }) {
+		return nil, fmt.Errorf("--order %q lists parts of the snapshot, and not the files in it: record a launch without --snapshot", file)
+	}
+	return order, err
 }
 
 func showSaveProgress(p *save.Progress) (stop func()) {

@@ -29,6 +29,7 @@ import (
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/sys/fstype"
 	"kestrel.example/treecache/internal/sys/owned"
 )
 
@@ -41,8 +42,8 @@ const (
 
 	sets    = 64
 	sumSize = 16
-	// packSize is what a whole pack takes on disk.
-	packSize = item.ChunkSize + 4<<10
+	// PackSize is what a whole pack takes on disk.
+	PackSize = item.ChunkSize + 4<<10
 )
 
 var packName = regexp.MustCompile(`^[0-9a-f]{32}-\d+\.pack$`)
@@ -62,8 +63,8 @@ type Store struct {
 
 // New returns the user's store in parent, which takes at most size bytes. It touches nothing until it is used.
 func New(parent string, size int64) *Store {
-	s := &Store{packs: size / packSize, patience: patience, dir: sync.OnceValues(func() (*os.Root, error) {
-		dir, err := memory.Make(Dir(parent))
+	s := &Store{packs: size / PackSize, patience: patience, dir: sync.OnceValues(func() (*os.Root, error) {
+		dir, err := open(parent)
 		if err != nil {
 			slog.Warn(fmt.Sprintf("--packs-dir: this node keeps no packs: %v", err))
 		}
@@ -71,6 +72,32 @@ func New(parent string, size int64) *Store {
 	})}
 	s.stalled.Store(new(time.Time))
 	return s
+}
+
+// open opens the user's own directory in parent.
+func open(parent string) (*os.Root, error) {
+	makeShared(parent)
+	var disk unix.Statfs_t
+	if unix.Statfs(parent, &disk) == nil && fstype.MediumOf(disk).InMemory {
+		return nil, fmt.Errorf("%q is in RAM, where packs would count against the job's memory; name a directory on a disk", parent)
+	}
+	return memory.Make(Dir(parent))
+}
+
+// makeShared makes dir if it is missing from a directory like /tmp, and leaves it as open to other users' packs as that is.
+func makeShared(dir string) {
+	const likeTmp = fs.ModeSticky | fs.ModePerm
+	if _, err := os.Lstat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	makeShared(path.Dir(dir))
+	if above, err := os.Stat(path.Dir(dir)); err != nil || above.Mode()&likeTmp != likeTmp || os.Mkdir(dir, 0o700) != nil {
+		return // then the user's own is made, or reported
+	}
+	if made, err := os.OpenFile(dir, unix.O_DIRECTORY|unix.O_NOFOLLOW, 0); err == nil {
+		_ = made.Chmod(likeTmp) // or else other users are told that they keep no packs
+		made.Close()
+	}
 }
 
 // An ID names a pack.
@@ -157,7 +184,7 @@ func (s *Store) makeRoom(dir *os.Root, id ID, free int64) bool {
 	others, err := list(dir, id.set)
 	others = slices.DeleteFunc(others, func(p pack) bool { return p.name == id.name })
 	slices.SortFunc(others, func(a, b pack) int { return b.ModTime().Compare(a.ModTime()) })
-	room := int((min(s.packs, (free/packSize+int64(len(others))*sets)/2) + id.set) / sets)
+	room := int((min(s.packs, (free/PackSize+int64(len(others))*sets)/2) + id.set) / sets)
 	for _, p := range others[min(max(room-1, 0), len(others)):] {
 		if err := dir.Remove(p.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false

@@ -92,7 +92,7 @@ func TestAFailedFetchIsNotKept(t *testing.T) {
 
 func TestTheLeastRecentlyUsedPacksMakeRoom(t *testing.T) {
 	parent := t.TempDir()
-	j := newJob(t, parent, 2*sets*packSize)
+	j := newJob(t, parent, 2*sets*PackSize)
 	had := func(round int) (n int) {
 		for i := range sets {
 			if j.get(round*sets + i) {
@@ -104,7 +104,7 @@ func TestTheLeastRecentlyUsedPacksMakeRoom(t *testing.T) {
 	}
 	assert.Equal(t, []int{0, 0, sets, 0, sets, sets, 0}, []int{had(0), had(1), had(0), had(2), had(0), had(2), had(1)})
 	for round, packs := range []int64{5, 0} {
-		j = newJob(t, parent, packs*packSize)
+		j = newJob(t, parent, packs*PackSize)
 		had(3 + round)
 		size, err := Survey(parent, false)
 		require.NoError(t, err)
@@ -146,4 +146,28 @@ func TestNoPackIsKeptOrTakenWhereOthersHaveAccess(t *testing.T) {
 	assert.False(t, j.get(1))
 	j.get(2)
 	assert.NoFileExists(t, Dir(parent)+"/"+packID(2).name)
+}
+
+func TestANewDirectoryIsAsOpenToOtherUsersAsTmpIs(t *testing.T) {
+	const likeTmp = os.ModeSticky | os.ModePerm
+	for above, want := range map[os.FileMode]os.FileMode{likeTmp: likeTmp, 0o755: 0o700} {
+		top := t.TempDir()
+		require.NoError(t, os.Chmod(top, above))
+		j := newJob(t, top+"/site/packs", DefaultSize)
+		assert.Equal(t, []bool{false, true}, []bool{j.get(1), j.get(1)})
+		for _, dir := range []string{"/site", "/site/packs"} {
+			info, err := os.Stat(top + dir)
+			require.NoError(t, err)
+			assert.Equal(t, want, info.Mode()&likeTmp, dir)
+		}
+	}
+}
+
+func TestNoPackIsKeptInRAM(t *testing.T) {
+	parent, err := os.MkdirTemp("/dev/shm", "packs") //nolint:usetesting // it must be a tmpfs
+	require.NoError(t, err)
+	defer os.RemoveAll(parent)
+	j := newJob(t, parent, DefaultSize)
+	assert.Equal(t, []bool{false, false}, []bool{j.get(1), j.get(1)})
+	assert.NoDirExists(t, Dir(parent))
 }

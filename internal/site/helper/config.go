@@ -103,6 +103,9 @@ func (c *Config) readLine(line string, number int) error {
 		return nil
 	}
 	add := settings[name]
+	if name == "mount" { // as in PATH
+		rest = strings.ReplaceAll(rest, ":/", ",/")
+	}
 	values := strings.FieldsFunc(rest, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 	if add == nil || !strings.Contains(line, "=") {
 		return fmt.Errorf(`%.80q is neither "mount = DIRECTORY" nor a value for writable-on, records, %s`, line, strings.Join(DefaultFlags, ", "))

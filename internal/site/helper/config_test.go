@@ -20,6 +20,7 @@ func configOf(t *testing.T, text string) (Config, error) {
 func TestAConfigurationIsReadAsPeopleTypeIt(t *testing.T) {
 	for _, text := range []string{
 		"mount = /projects\nmount = /nopt/apps\nwritable-on = login1\nwritable-on = dav*\n",
+		"mount = /projects:/nopt/apps\nwritable-on = login1 dav*",
 		"\ufeff# Storage\r\n\r\nMount=/projects/ # Lustre\r\n\tMOUNT\t=\t//nopt/apps  \r\nwritable-on = Login1, dav*",
 		"mount = \"/projects\", '/nopt/apps',\rwritable-on =\rwritable-on\u00a0= login1 dav*\r",
 	} {

@@ -10,16 +10,28 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// widenDurations has every duration flag of c and its subcommands be a durationFlag.
-func widenDurations(c *cobra.Command) {
+// readAsTyped has the durations and numbers of c and its subcommands read as people mean them.
+func readAsTyped(c *cobra.Command) {
 	c.Flags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Value.Type() == "duration" {
+		switch flag.Value.Type() {
+		case "duration":
 			flag.Value = durationFlag{flag.Value}
+		case "int":
+			flag.Value = decimalFlag{flag.Value}
 		}
 	})
 	for _, sub := range c.Commands() {
-		widenDurations(sub)
+		readAsTyped(sub)
 	}
+}
+
+// A decimalFlag takes 0500 for 500, where Go would read it as octal.
+type decimalFlag struct{ pflag.Value }
+
+var leadingZeros = regexp.MustCompile(`^([-+]?)0+(\d)`)
+
+func (d decimalFlag) Set(text string) error {
+	return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2"))
 }
 
 // A durationFlag takes Go's durations, and also bare seconds, days as in 7d, and Slurm's MM:SS and [D-]HH:MM:SS.
