@@ -119,6 +119,16 @@ for n in n1 n2; do await grep -q ready /run/$n.out; done
 for n in n1 n2; do
 	on $n as-user treecache exec --dir /tmp/n -- sh -c 'stat --cached=never /p/me/rebuilt >/dev/null
 		cat /p/me/linked/current/f /p/me/rebuilt/env/f; touch /p/me/linked/current/out 2>/dev/null || echo refused'
-done`)
-	assert.Equal(t, strings.Repeat("new\nsaved\nrefused\n", 2), r.stdout)
+done
+`+firstFrozenJobOnNFS)
+	assert.Equal(t, strings.Repeat("new\nsaved\nrefused\n", 2)+"frozen\n", r.stdout)
 }
+
+// firstFrozenJobOnNFS makes a store of treecache submit after n2 has found it missing. Slurm is a mock.
+const firstFrozenJobOnNFS = `put code/f frozen; as-user mkdir memory; mkdir /shared/mocks; PATH=/shared/mocks:$PATH
+printf '#!/bin/sh\ncase $1 in --test-only) echo "sbatch: test-only : set" ;; *) echo "${1#--comment=}" >/p/me/saves/mark ;; esac\n' >/shared/mocks/sbatch
+printf '#!/bin/sh\necho 2 2@1 2+1 0 $(cat /export/me/saves/mark 2>/dev/null)\n' >/shared/mocks/squeue
+printf '#!/bin/sh\necho ClusterName = centre\n' >/shared/mocks/scontrol; chmod 755 /shared/mocks/*
+on n2 as-user sh -c '! ls /p/me/memory/submitted-$(id -u)' 2>/dev/null
+as-user env PATH=$PATH TREECACHE_MEMORY=/p/me/memory treecache submit --software /p/me/code -- sbatch job.sh >&2; put code/f live
+on n2 as-user env PATH=$PATH SLURM_JOB_ID=2 treecache local -q --nodes 1 --cache-size 64M --no-remember -- cat {treecache}/p/me/code/f`

@@ -67,3 +67,19 @@ job=$(me treecache submit -- sbatch --parsable --hold -w n1 --error=/shared/logs
 install 2; me scontrol release $job; await idle; cat /shared/logs/errors >&2; ran; cd /shared`)
 	assert.Equal(t, "2 next\n", c.stdout)
 }
+
+func TestAtASiteABareStepOfAFrozenJobRunsNoLiveCodeByThePrefix(t *testing.T) {
+	c := inCentre(t, `mkdir fs; install -d -o scientist backing/me{,/work}; bindfs backing fs; cd fs/me/work
+`+smallVenv+`env=/shared/fs/me/env
+me() { as-user TREECACHE_MEMORY=/shared/fs/me/cache SBATCH_OUTPUT=/shared/%x.out SBATCH_ERROR=/shared/%x.err PATH=$env/bin:$PATH "$@"; }
+held() { me $freeze sbatch --parsable --hold --job-name=$1 "${@:3}" --wrap="$2 python /treecache$PWD/train.py $1"; }
+byPrefix="PATH=/treecache$env/bin:\$PATH" freeze=
+jobs=$(held plain "$byPrefix srun"); freeze='treecache submit --'
+jobs+=,$(held shared "$byPrefix srun"),$(held wrapped "$byPrefix treecache run -q -- srun")
+jobs+=,$(held whole "$byPrefix srun" --exclusive),$(held activated srun --exclusive)
+echo 'version = 2' >$package
+me scontrol release $jobs; await idle; cd /shared; cat {plain,shared,wrapped,whole,activated}.out; cat *.err >&2; umount --lazy fs`, "treecache shared-nodes")
+	assert.Equal(t, "2 plain\n1 wrapped\n1 whole\n", c.stdout, c.stderr)
+	assert.Contains(t, c.file(t, "shared.err"), "submit it with --exclusive")
+	assert.Contains(t, c.file(t, "activated.err"), `write "/treecache/shared/fs/me/env/bin/python"`)
+}

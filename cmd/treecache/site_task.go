@@ -8,13 +8,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/submit"
 	"kestrel.example/treecache/internal/site/rpc"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 func init() {
 	siteCommand.AddCommand(&cobra.Command{
 		Use: "srunprolog", Hidden: true, Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error {
+			if why := submit.CheckBareStep(c.Context(), procfs.StartOf(os.Getppid())); why != nil {
+				return launch.EndJobOfStep(c.Context(), why)
+			}
 			adviseBareSrun(os.Getppid())
 			return launch.SrunProlog(c.Context())
 		},

@@ -105,6 +105,13 @@ func TestSilenceNeverMeansThatAJobIsNotFrozen(t *testing.T) {
 	p.finds(version)
 }
 
+// The status of the user's own command is passed on with no message.
+func TestAFailedQuestionDoesNotPassForTheUsersCommand(t *testing.T) {
+	_, err := ask(t.Context(), "false")
+	require.Error(t, err)
+	assert.NotErrorAs(t, err, new(*exec.ExitError))
+}
+
 func TestEachPartOfAJobGetsNames(t *testing.T) {
 	mock(t, "squeue", `printf '%s\n' '4 4@1 4+9 0 R 5@5' '3 3@1 3+9 0 R' '2 2@1 2+9 0 (null)'`)
 	names, err := slurm{}.namesOf(t.Context(), "R", "")

@@ -114,7 +114,7 @@ func ask(ctx context.Context, command ...string) (string, error) {
 	c.WaitDelay = time.Second
 	out, err := c.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		err = fmt.Errorf("%s: %w: %s", command[0], err, strings.TrimSpace(string(exit.Stderr)))
+		err = fmt.Errorf("%s: %s: %s", command[0], exit.String(), strings.TrimSpace(string(exit.Stderr))) // as text, or it would pass for the user's command's
 	}
 	return string(out), err
 }

@@ -207,6 +207,15 @@ func TestWhateverIsLeftOutIsLive(t *testing.T) {
 	assert.False(t, r.omits(p.code+"/flux-spectrum.out") || r.omits(p.code+"/slurm-1.out"))
 }
 
+func TestDotDotLeavesTheRealWorkingDirectory(t *testing.T) {
+	top := RealPath(t.TempDir())
+	require.NoError(t, errors.Join(os.MkdirAll(top+"/project/jobs", 0o755), os.Mkdir(top+"/project/src", 0o755), os.Symlink("project/jobs", top+"/jobs")))
+	t.Chdir(top + "/jobs")
+	assert.Equal(t, top+"/project/src", RealPath("../src"))
+	assert.Equal(t, top+"/project/src", RealPath(top+"/jobs/../src"))
+	assert.Equal(t, top+"/project/data", realName(top+"/jobs/../data/"))
+}
+
 func TestAMarkKeepsAnyPath(t *testing.T) {
 	const record = "/home/a b/it's,=%2F\"\xff/X" + recordEnding
 	assert.Equal(t, record, recordIn(`my comment `+markFor("/earlier"+recordEnding)+` "`+markFor(record)+`"`))
