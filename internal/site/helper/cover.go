@@ -65,7 +65,7 @@ func (h *helper) addCover(c cover, cached *os.File) error {
 	if err == nil {
 		// It is listed first, so that whoever meets the cover can get beneath it. The kernel
 		// refuses a directory from another namespace, where its path could be anything.
-		h.tenant.Store(&tenant{t.owner, t.device, append(slices.Clip(t.covers), c), nil})
+		h.tenant.Store(&tenant{t.owner, t.device, t.connection, append(slices.Clip(t.covers), c), nil})
 		err = c.in.attach(c.mount, c.beneath)
 	}
 	if err != nil {

@@ -149,7 +149,7 @@ func sweep(by deadline) error {
 	for err == nil && isLeft(rpc.Prefix) { // by force, all calls that wait fail
 		err = os.NewSyscallError("unmount "+rpc.Prefix, unix.Unmount(rpc.Prefix, unix.MNT_FORCE|unix.MNT_DETACH))
 	}
-	awaitView(by)
+	restoreView(by)
 	return err
 }
 

@@ -32,6 +32,8 @@ type helper struct {
 	watch      *rpc.Watch
 	trapDevice uint64
 	listener   listener
+	// view is nil if the job's mounts do not lie directly on one.
+	view *view
 
 	// mounting is held while mounts change, which may take as long as storage stalls. The watch never needs it.
 	mounting sync.Mutex
@@ -87,8 +89,7 @@ func Hold() error {
 	<-epilog
 	h.watch.Finish()
 	h.listener.stop()
-	uncover(h.tenant.Load())
-	h.watch.Abort()               // a process that has a connection open may be waiting for it
+	h.leave()
 	if h.listener.untidy.Load() { // a scheduler may kill all that is in the job's cgroup before the epilog
 		return h.inJob.Load().do(func() error {
 			return h.Job.Run(listenerGrace/2, "", h.Job.AsUser(h.Job.Program, "site", rpc.TidyCommand))
@@ -126,6 +127,8 @@ func (h *helper) start() error {
 	h.watch.Trap.AsksOnlyOfLinks = func(thread int) bool { return procfs.Thread(thread).AsksOnlyOfLinks() }
 	h.watch.Trap.AsksNothing = func(thread int) bool { return procfs.Thread(thread).AsksNothing() }
 	h.watch.Trap.Expects = func(dir string) bool { return h.tenant.Load() != nil || job.Holds(dir, h.Job.Config.Mounts...) }
+	h.watch.Trap.Surveys = surveys
+	h.view, _ = findView(h.Job.Config) // the service may never have run, or another job may be suspended
 	go h.watch.Trap.Serve(h.caught)
 	if err := (namespace{}).attachAt(tree, rpc.Prefix); err != nil {
 		return err

@@ -24,10 +24,11 @@ const (
 
 // A tenant is the mount process that has the prefix. It never changes: a new cover makes a new one.
 type tenant struct {
-	owner  string
-	device uint64
-	covers []cover
-	hold   *hold // nil unless it is held
+	owner      string
+	device     uint64
+	connection *rpc.MountProcess
+	covers     []cover
+	hold       *hold // nil unless it is held
 }
 
 // A cover is a mount of one of the mount process's directories, and the directory of storage that it hides.
@@ -108,7 +109,7 @@ func (h *helper) take(owner string) ([]*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tenant{owner: owner, device: deviceOf(tree)}
+	t := &tenant{owner: owner, device: deviceOf(tree), connection: mountProcess}
 	h.add(mountProcess)
 	if err := (namespace{}).attachAt(tree, rpc.Prefix); err != nil {
 		return nil, err

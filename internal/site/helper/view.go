@@ -1,6 +1,7 @@
 package helper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,15 @@ func openView(c Config) (*view, error) {
 		if err := unix.Mount(ViewSource, rpc.Prefix, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=64k"); err != nil {
 			return nil, fmt.Errorf("mount %s, which takes root: %w", rpc.Prefix, err)
 		}
-		return openView(c)
+	}
+	return findView(c)
+}
+
+// findView returns the view if the prefix shows it now.
+func findView(c Config) (*view, error) {
+	mounts, err := mountsOnPrefix()
+	if len(mounts) == 0 {
+		return nil, cmp.Or(err, fs.ErrNotExist)
 	}
 	if len(mounts) > 1 || mounts[0].Source != ViewSource {
 		return nil, fmt.Errorf("%s is taken by %q; the view can start once that has gone", rpc.Prefix, mounts[len(mounts)-1].Source)
@@ -113,6 +122,7 @@ func openView(c Config) (*view, error) {
 
 // update does what the kernel does not. It changes no mount needlessly, since each change wakes ServeView.
 func (v *view) update() error {
+	defer lockView()()
 	mounts, err := mounttable.Read(nil)
 	if err != nil {
 		return err
@@ -136,7 +146,7 @@ func (v *view) update() error {
 	for _, e := range entries {
 		if dir := "/" + e.Name(); !job.Holds(dir, v.config.Mounts...) {
 			v.link(e.Name(), top, mounts)
-		} else if err := v.bind(e, top, mounts); err != nil {
+		} else if err := v.bind(e, top, mounts, slices.ContainsFunc(mounts, HoldsPrefix)); err != nil {
 			failed = errors.Join(failed, fmt.Errorf("show %s under %s: %w", dir, rpc.Prefix, err))
 		}
 	}
@@ -172,14 +182,43 @@ func (v *view) link(name string, writableTop int, mounts []*mountinfo.Info) {
 	}
 }
 
-// bind shows a top-level directory in the view, unless it is there already.
-func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) error {
+// bindAll makes again the binds that were removed for a job, which still hides them. The caller has locked the view.
+func (v *view) bindAll() error {
+	mounts, err := mounttable.Read(nil)
+	top, topErr := fileOf(unix.Openat(v.top, ".", unix.O_DIRECTORY|unix.O_CLOEXEC, 0))
+	if err := cmp.Or(err, topErr); err != nil {
+		return err
+	}
+	defer top.Close()
+	entries, err := top.ReadDir(-1)
+	for _, e := range entries {
+		if e.IsDir() {
+			err = errors.Join(err, v.bind(e, v.top, mounts, false))
+		}
+	}
+	return err
+}
+
+// viewTime bounds each wait for the view, which stalled storage can hold up.
+const viewTime = 2 * time.Second
+
+// lockView keeps other processes from changing the view until unlock is called. It goes on without the lock if it must.
+func lockView() (unlock func()) {
+	const name = "/run/treecache/view.lock"
+	file, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if err == nil {
+		await(viewTime, func() bool { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil })
+	}
+	return func() { _ = file.Close() } // it may be nil
+}
+
+// bind shows a top-level directory in the view, unless it is there already, or the prefix is held by a job.
+func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info, held bool) error {
 	name, dir := e.Name(), "/"+e.Name()
 	if !e.IsDir() {
 		return fmt.Errorf("it is no directory; if it is a symlink, list its target in %s", ConfigFile)
 	}
 	var bound *mountinfo.Info
-	held := slices.ContainsFunc(mounts, HoldsPrefix)
 	var sources []string // the peer groups of the mounts that a bind of dir can be a slave of
 	for _, m := range mounts {
 		if m.Mountpoint == "/" || m.Mountpoint == dir {
@@ -235,12 +274,30 @@ func HoldsPrefix(m *mountinfo.Info) bool {
 }
 
 // awaitView gives ServeView time to remove its binds if a job holds the prefix, or else to make them again.
-func awaitView(by deadline) {
-	await(by.cut(2*time.Second), func() bool {
+// It reports whether that has happened.
+func awaitView(by deadline) bool {
+	return await(by.cut(viewTime), func() bool {
 		mounts, _ := mounttable.Read(mountinfo.PrefixFilter(rpc.Prefix)) // without /proc nothing runs
 		bound := slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint != rpc.Prefix })
 		return len(mounts) == 0 || bound != slices.ContainsFunc(mounts, HoldsPrefix)
 	})
+}
+
+// restoreView is for when a job's mounts are gone, and its site helper could not bind storage first. The service may have been stopped.
+func restoreView(by deadline) {
+	if program, err := os.Executable(); !awaitView(by) && err == nil {
+		_ = rpc.Job{}.Run(by.cut(viewTime), "", []string{program, "site", "view", "--once"}) // it refuses while another job has the prefix
+	}
+}
+
+// surveyors are the programs that look at every mount in the table.
+var surveyors = []string{"df", "lsof"}
+
+// surveys is rpc.Trap.Surveys. The table lists a bind beneath a job's mounts if a process is inside it, or the service is stopped.
+func surveys(thread int, dir string) bool {
+	kept, _ := mounttable.Read(mountinfo.SingleEntryFilter(rpc.Prefix + dir)) // without /proc nothing runs
+	return len(kept) > 0 &&
+		(slices.Contains(surveyors, strings.TrimSpace(procfs.Read(thread, "comm"))) || procfs.Thread(thread).Call().Number == unix.SYS_STATFS)
 }
 
 // peerGroup returns the number that follows tag in a mount's propagation, or "".

@@ -18,7 +18,7 @@ type Bypasses struct {
 	mu sync.Mutex
 	// planners holds each one's directory in /proc, which no later process with its ID shares.
 	planners map[int]*os.File
-	// targets holds where the last lookup of each of their threads has led.
+	// targets holds where the last lookup of a thread has led, if that was to storage.
 	targets map[int][]byte
 }
 
@@ -37,9 +37,6 @@ func (b *Bypasses) SetBypass(pid int, on bool) {
 		}
 		return gone
 	})
-	if len(b.planners) == 0 {
-		b.targets = map[int][]byte{}
-	}
 	if on && len(b.planners) < most {
 		if dir, err := os.Open(procfs.Dir(pid)); err == nil {
 			b.planners[pid] = dir
@@ -60,19 +57,34 @@ func (b *Bypasses) has(thread int) bool {
 	return false
 }
 
-// bypass answers a request if it is a planner's.
+// lead notes where a thread's lookup has led.
+func (b *Bypasses) lead(thread int, path string) {
+	const most = 4096
+	if b.targets == nil {
+		b.targets = map[int][]byte{}
+	} else if len(b.targets) >= most {
+		maps.DeleteFunc(b.targets, func(other int, _ []byte) bool { return procfs.ProcessOf(other).State == "" })
+	}
+	b.targets[thread] = []byte(path)
+}
+
+// bypass answers a request if it is a planner's, or part of a survey.
 func (t *Trap) bypass(in fuse.InHeader, path string) bool {
 	b, thread := &t.Bypasses, int(in.Pid)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	const isLink = 1 << 63
 	link := fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFLNK | 0o777, Nlink: 1}
+	isLookup := in.Opcode == opLookup && in.NodeId == fuse.FUSE_ROOT_ID
 	switch {
-	case !b.has(thread):
-		return false
-	case in.Opcode == opLookup && in.NodeId == fuse.FUSE_ROOT_ID:
-		b.targets[thread] = []byte(path)
+	case isLookup && (b.has(thread) || t.Surveys != nil && t.Surveys(thread, path)):
+		b.lead(thread, path)
 		t.reply(in.Unique, 0, fuse.EntryOut{NodeId: in.Unique | isLink, Attr: link})
+	case isLookup:
+		delete(b.targets, thread)
+		return false
+	case b.targets[thread] == nil:
+		return false
 	case in.Opcode == opGetattr && in.NodeId&isLink != 0:
 		t.reply(in.Unique, 0, fuse.AttrOut{Attr: link})
 	case in.Opcode == opReadlink:

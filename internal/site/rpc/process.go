@@ -1,9 +1,13 @@
 package rpc
 
 import (
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
 
 	"kestrel.example/treecache/internal/sys/procfs"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // blockedThreads returns those of the job that may be waiting for a file system.
@@ -12,13 +16,40 @@ func (j Job) blockedThreads() (blocked []procfs.Process) {
 		if p.UID != j.UID || sees(p, SourcePrefix) && !sees(p, j.Source()+" ") { // one in a container may see no job's mounts
 			continue
 		}
-		for _, id := range procfs.Threads(p.ID) {
-			if t := procfs.ProcessOf(id); t.State == "D" || t.State == "S" && inFUSECall(procfs.Read(id, "wchan")) {
-				blocked = append(blocked, t)
-			}
+		blocked = append(blocked, blockedThreadsOf(p)...)
+	}
+	return blocked
+}
+
+func blockedThreadsOf(p procfs.Process) (blocked []procfs.Process) {
+	for _, id := range procfs.Threads(p.ID) {
+		if t := procfs.ProcessOf(id); t.State == "D" || t.State == "S" && inFUSECall(procfs.Read(id, "wchan")) {
+			blocked = append(blocked, t)
 		}
 	}
 	return blocked
+}
+
+// killHolders kills those of the job's processes that have a file, a mapping or their directory on a device, if that is not 0.
+func (j Job) killHolders(device uint64) {
+	if device == 0 {
+		return
+	}
+	var looks sync.WaitGroup
+	for _, p := range j.processes() {
+		looks.Go(func() {
+			// A look at its mappings waits for any page that it wants from the mount.
+			if holds, inTime := timed.CallAwake(Tick, func() bool { return procfs.ID(p.ID).HoldsDevice(device) }); holds || !inTime {
+				signalAll([]procfs.Process{p}, syscall.SIGKILL)
+			}
+		})
+	}
+	looks.Wait()
+}
+
+// killWaiters kills those that may be waiting for a file system.
+func (j Job) killWaiters() {
+	signalAll(slices.DeleteFunc(j.processes(), func(p procfs.Process) bool { return len(blockedThreadsOf(p)) == 0 }), syscall.SIGKILL)
 }
 
 // sees reports whether p has a mount whose source starts so.

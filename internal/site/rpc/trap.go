@@ -25,7 +25,10 @@ type Trap struct {
 	// Expects reports whether a cache may have a top-level directory that this machine lacks.
 	AsksOnlyOfLinks, AsksNothing func(thread int) bool
 	Expects                      func(dir string) bool
-	isGate                       bool
+	// Surveys reports whether a thread looks up a top-level directory only because the mount table lists it. It then finds storage.
+	Surveys func(thread int, dir string) bool
+	// A gate that is retired stands for a mount process that has ended, and sends every caller on.
+	isGate, isRetired bool
 
 	mu   sync.Mutex
 	held map[uint64]int // each request's thread
@@ -56,7 +59,11 @@ func NewGate(f *MountProcess) *Trap {
 
 // Serve reads requests until the connection ends, and calls caught for each that it holds.
 func (t *Trap) Serve(caught func(thread int)) {
-	for request := make([]byte, 64<<10); ; {
+	size := 64 << 10
+	if t.isRetired {
+		size += 1 << 20 // the kernel wants room for the largest write that the mount process has allowed
+	}
+	for request := make([]byte, size); ; {
 		n, err := t.FUSE.Read(request)
 		if errors.Is(err, unix.ENODEV) || errors.Is(err, os.ErrClosed) {
 			return
@@ -82,6 +89,8 @@ func (t *Trap) answer(in fuse.InHeader, name string) bool {
 	case op == opInit:
 		t.reply(in.Unique, 0, fuse.InitOut{Major: 7, Minor: 27})
 	case op == opForget || op == opBatchForget || op == opInterrupt: // these take no reply
+	case t.isRetired:
+		t.reply(in.Unique, unix.ESTALE, struct{}{})
 	case !atTop, t.isGate:
 		return false
 	case op == opGetattr:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/sys/procfs"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
@@ -104,8 +105,27 @@ func (w *Watch) Look(j Job, standby bool) {
 	abort(overdue...)
 }
 
-// Abort fails every call on the job's mounts, now and later. It is for the job's end.
-func (w *Watch) Abort() { w.Each(func(f *MountProcess) { abort(f) }) }
+// Retire ends the job's connections, once its mounts are detached. Last is that of the mount with that device, or nil.
+//
+// A call that waits there walks its path again, and finds storage. But a process with a file or directory of
+// that mount could only get errors, and is killed. So is one whose call the mount process has taken with it.
+func (w *Watch) Retire(j Job, last *MountProcess, device uint64) {
+	if last != nil {
+		j.killHolders(device)
+		go (&Trap{MountProcess: last, isGate: true, isRetired: true}).Serve(nil)
+	}
+	isQuiet := func() (quiet bool) {
+		quiet = true
+		w.Each(func(f *MountProcess) { quiet = quiet && (f.Gone() || head(f.Waiting) == "0\n") })
+		return quiet
+	}
+	// A caller may be between two requests of one walk.
+	if !timed.Poll(Tick, func() bool { time.Sleep(timed.Tick); return isQuiet() }) {
+		j.killWaiters()
+	}
+	j.killHolders(device) // which have opened their file meanwhile
+	w.Each(func(f *MountProcess) { abort(f) })
+}
 
 func abort(mountProcesses ...*MountProcess) {
 	for _, f := range mountProcesses {

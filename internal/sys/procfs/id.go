@@ -30,7 +30,7 @@ func (p ID) Halted() bool { return !p.hasThread("RSD") }
 // Stopped reports whether a signal or a tracer holds the process.
 func (p ID) Stopped() bool { return strings.EqualFold(StatusOf(int(p)).State(), "T") }
 
-// Frozen reports whether the process's own group has been told to freeze.
+// Frozen reports whether the process's own group has been told to freeze, or is frozen with one above it.
 func (p ID) Frozen() bool {
 	groups := Read(int(p), "cgroup")
 	state := func(hierarchy, top, file string) string {
@@ -43,6 +43,7 @@ func (p ID) Frozen() bool {
 		return string(text)
 	}
 	return state("\n0::", "", "cgroup.freeze") == "1\n" || state("\n0::", "unified", "cgroup.freeze") == "1\n" ||
+		strings.Contains(state("\n0::", "", "cgroup.events"), "frozen 1") ||
 		slices.Contains([]string{"FREEZING\n", "FROZEN\n"}, state(":freezer:", "freezer", "freezer.state"))
 }
 

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// watching counts how often the paths in its arguments look missing, until it is told to stop.
+const watching = `cat >watch <<'END'
+open my $mark, ">", "/shared/watching";
+until (-e "/shared/over") { $missed += grep { !-e } @ARGV; select undef, undef, undef, 0.0002 }
+print "missed ", $missed + 0, "\n";
+END
+data=/shared/storage/env/data
+gate='touch begun; until [ -e go ]; do sleep 0.05; done'
+stop_view() { view=$(</run/cluster/n1.view.pid); kill $view; await test ! -e /proc/$view/fd/0; }
+`
+
+func TestACommandThatCameBySSHMissesNoFileAsAJobEnds(t *testing.T) {
+	for name, command := range map[string]string{
+		"the automatic cache": `sh -c "cat /treecache$data >&2; $gate"`,
+		"a tree in place":     `sh -c "eval \"\$(treecache start -q --in-place /shared/storage/env)\"; $gate"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, watching+`printf '%q ' `+command+` >line; batch -w n1 --wrap 'bash line' & job=$!
+await test -e begun
+as-user ssh n1 perl watch /treecache$data $data & await test -e watching
+touch go; wait $job; await clean; touch over; wait $! || echo killed`, "treecache")
+			assert.Regexp(t, "^(missed 0|killed)\n$", c.stdout)
+		})
+	}
+}
+
+func TestACommandThatIsInsideAJobsCacheEndsWithTheJob(t *testing.T) {
+	c := inCentre(t, watching+`batch -w n1 --wrap "$gate" & job=$!
+await test -e begun
+as-user ssh n1 "cd /treecache/shared/storage/env && exec perl /shared/watch data" & await test -e watching
+touch go; wait $job; await clean; touch over; wait $! || echo killed`, "treecache")
+	assert.Equal(t, "killed\n", c.stdout)
+}
+
+func TestStorageComesBackAfterAJobThoughTheViewsServiceWasStopped(t *testing.T) {
+	for name, fault := range map[string]string{"alone": "", "with the site helper": "signal KILL n1 'site holder'"} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, helperSetUp+watching+`batch -w n1 --wrap "$gate" &
+await test -e begun; stop_view; `+fault+`
+touch go; wait $!; await clean
+on n1 as-user cat /treecache$data`, "treecache")
+			assert.Equal(t, "cached\n", c.stdout)
+		})
+	}
+}
+
+func TestDfStartsNoCacheThoughAProcessSitsInTheView(t *testing.T) {
+	c := inCentre(t, `on n1 env AS=postdoc as-user sh -c 'cd /treecache/shared; echo $$; exec sleep infinity' >sitter &
+await test -s sitter; install -d -o scientist backing/job
+batch -w n1 --wrap 'df >/dev/null 2>&1; stat -f /treecache/shared >/dev/null; grep -c " /treecache fuse" /proc/mounts'
+kill $(<sitter)`, "treecache")
+	assert.Equal(t, "1\n", c.stdout, "the trap, with no cache on it")
+}
+
+func TestAJobThatIsBeingSuspendedMissesNoFile(t *testing.T) {
+	c := inCentre(t, watching+`as-user sbatch -Q --exclusive -w n1 -o out --wrap "srun setsid --wait perl watch /treecache/shared/backing/env/data"
+await test -e watching
+AS=postdoc as-user srun -Q --partition=urgent --exclusive --mem=1 -w n1 grep -c ' /treecache fuse' /proc/mounts
+touch over; await idle; cat out`, "treecache", "shared-nodes",
+		"CENTRE_CONF=PreemptType=preempt/partition_prio\nPreemptMode=SUSPEND,GANG\nPartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF")
+	assert.Equal(t, "1\nmissed 0\n", c.stdout)
+}

@@ -1,0 +1,15 @@
+# With `PreemptMode=SUSPEND`, an urgent job made the preempted job's files look missing
+
+Case: `preempted-job-loses-files`. Group: `site-gaps`. Status: fixed.
+
+**Found by** an independent tester (a model) of a7cbcbe9.
+
+**How it showed.** A reader in a session of its own missed its input about 190 times in 2 s, and went on.
+
+**Cause.** Slurm sends SIGTSTP, and stops the job only 2 s later. The urgent job's prolog mounted at once, and the kernel keeps other users out of such a mount.
+
+**Fix.** The prolog waits until every process of any other job on the node is stopped or frozen. After 10 s it gives up, and mounts nothing.
+
+**Test.** `TestAJobThatIsBeingSuspendedMissesNoFile`.
+
+**Cost.** A job that preempts another starts 2 s later. If the other never stops, `/treecache` is storage itself on that node, as on a shared one.
