@@ -132,11 +132,26 @@ paused; `+c.fault+`; resume; wait $!; sweep n3`)
 }
 
 func TestAHostWithNoCacheFailsAJobWhoseRankLaunchesWorkers(t *testing.T) {
-	c := inCentre(t, `on n3 mount -o remount,size=1m /tmp
-echo 'srun --overlap -N1 -n1 -w n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; true' >driver
-batch --nodes=4 --wrap 'for rank in true "sh driver"; do treecache run -q -- srun --overlap -N1 -n1 -w n1 $rank; echo $?; done'`)
+	c := inCentre(t, pausing+killingAgents+`echo 'pause; [ $1 = alone ] || srun --overlap -N1 -n1 -w n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; true' >driver
+batch --nodes=4 --wrap 'for how in alone with-workers; do treecache run -q -- srun --overlap -N1 -n1 -w n1 sh driver $how; echo $?; done' &
+`+losingN3Twice)
 	assert.Equal(t, "0\n1\n", c.stdout, c.stderr)
 	assert.Contains(t, c.stderr, "n3 was up without its cache")
+}
+
+// losingN3Twice kills the agent there at each of two pauses.
+const losingN3Twice = `for launch in 1 2; do paused; ` + n3IsReady + `; end_agent n3; on n3 sh -c 'rm /tmp/treecache-job-*/ready'; resume; done
+wait $!; sweep n3`
+
+// untilHeard keeps a job going until a host with a full disk has said so, in case the launch has not waited for it.
+const untilHeard = `until grep -q "cannot hold" errors; do sleep 0.05; done`
+
+func TestAHostThatCannotStartItsCacheFailsAJobThatSendsItsOnlyWorkerThere(t *testing.T) {
+	c := inCentre(t, `on n3 mount -o remount,size=1m /tmp
+echo '`+untilHeard+`; ssh n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; true' >driver
+batch -N3 --wrap 'treecache run -q -- srun -N1 -n1 -w n1 sh driver; echo $?'`)
+	assert.Equal(t, "1\n", c.stdout)
+	assert.Contains(t, c.stderr, "n3 was up without its cache (--tmp-dir cannot hold treecache")
 }
 
 func TestAHostWithNoCacheFailsOnlyAJobThatMayHaveSentWorkersThere(t *testing.T) {
@@ -150,9 +165,10 @@ func TestAHostWithNoCacheFailsOnlyAJobThatMayHaveSentWorkersThere(t *testing.T) 
 		"under a bare mark":         {"batch -N4 --wrap", "-- {treecache-exec}", bySrun},
 	} {
 		t.Run(name, func(t *testing.T) {
-			centre := inCentre(t, `on n3 mount -o remount,size=1m /tmp; echo n1 n2 n3 n4 >hosts
-echo 'data=$TREECACHE_PREFIX/shared/storage/env/data; cat $data; [ $1 = alone ] || `+c.workers+` >&2; true' >driver
-`+c.submit+` 'for how in alone with-workers; do treecache run -q `+c.line+` sh driver $how; echo $?; done'`)
+			centre := inCentre(t, pausing+killingAgents+`echo n1 n2 n3 n4 >hosts
+echo 'bin/pause; data=$TREECACHE_PREFIX/shared/storage/env/data; cat $data; [ $1 = alone ] || `+c.workers+` >&2; true' >driver
+`+c.submit+` 'for how in alone with-workers; do treecache run -q `+c.line+` sh driver $how; echo $?; done' &
+`+losingN3Twice)
 			assert.Equal(t, "cached\n0\ncached\n1\n", centre.stdout, centre.stderr)
 			assert.Contains(t, centre.stderr, "n3 was up without its cache")
 		})

@@ -196,8 +196,8 @@ func TestAHostThatCannotServeASnapshotInPlaceGivesNoRankLiveStorage(t *testing.T
 	treecache snapshot save work/sw --out work/sw.snap >&2; echo changed >work/sw/f'
 on n3 mount --bind /dev/null /usr/bin/nsenter
 batch -N3 --wrap 'treecache run -q --snapshot work/sw.snap --in-place work/sw -- srun --kill-on-bad-exit=0 sh show || echo failed'`)
-	assert.Equal(t, []string{"failed", "saved", "saved"}, c.lines())
-	assert.Regexp(t, "n3: .* cannot be served in place", c.stderr)
+	assert.Regexp(t, "^(saved\nsaved\n)?failed\n$", c.stdout, "the launch is refused, unless n3 is slow to say why")
+	assert.Regexp(t, "n3 was up without its cache .* cannot be served in place", c.stderr)
 }
 
 func TestACoverDoesNotHideAnotherLaunchsDirectoryInPlace(t *testing.T) {

@@ -38,8 +38,7 @@ await test -e compared
 		// start would wait for it, and so would a command with no mark.
 		"a host is late": job(`treecache run -q -- sh -ec "`+compare+`" {treecache-exec}`) +
 			"kill -STOP $(cat /run/cluster/n2.slurmd.pid); touch go; await test -e started; kill -CONT $(cat /run/cluster/n2.slurmd.pid)" + end,
-		// start would be refused. The run fails in the end, since its steps could have used that host.
-		"a host is down": job(`! treecache run -q -- sh -ec "`+compare+`; touch done" {treecache-exec} && test -e done`) + "on n4 mount -o remount,size=1m /tmp; touch go" + end,
+		"a host is down": job(`treecache run -q -- sh -ec "`+compare+`" {treecache-exec}`) + "ip link set n4-eth0 down; touch go" + end,
 		installed:        `as-user sbatch -Q --wait -N4 -o out --wrap 'set -e; launches/compare.py plain; ` + started + `; test $TREECACHE_PREFIX = /treecache; treecache stop'; await idle`,
 	} {
 		t.Run(name, func(t *testing.T) {

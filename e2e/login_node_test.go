@@ -26,7 +26,7 @@ func TestAFarmThatIsGivenTheMarkRunsOnlyWhereItSeesThePrefix(t *testing.T) {
 	const farm = `treecache run -q --tmp-dir /dev/shm -- sh -c 'cat {treecache}/shared/storage/env/data; true' {treecache-exec}; echo $?`
 	for name, c := range map[string]struct{ fault, quirk, output, says string }{
 		"all is well":           {"", "", "cached\n0\n", ""},
-		"its host has no cache": {"on n1 mount -o remount,size=1m /dev/shm", "", "1\n", "the cache has not started on this machine"},
+		"its host has no cache": {"on n1 mount -o remount,size=1m /dev/shm", "", "1\n", "n1 was up without its cache"},
 		"steps have own mounts": {"", "private-tmp", "cached\n0\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -13,13 +13,15 @@ import (
 
 // Of four nodes, n1 and n2 are seeds, and the others fetch from them.
 
-func TestANodeWithAFullDiskIsNamedAndLeftOut(t *testing.T) {
+func TestANodeWithAFullDiskIsNamedAndRefusesTheLaunch(t *testing.T) {
 	for _, bad := range []string{"n1", "n3"} {
 		t.Run(bad, func(t *testing.T) {
 			c := inCentre(t, `on `+bad+` mount -o remount,size=1m /tmp
-as-user salloc -Q -N4 --no-kill treecache run --in-place /shared/storage/env -- srun -N3 -x `+bad+` /shared/storage/env/show`)
+launch() { as-user salloc -Q "$@" treecache run --in-place /shared/storage/env -- srun -N3 -x `+bad+` sh -c '`+untilHeard+`; /shared/storage/env/show'; }
+launch -N4 &>errors && exit 1
+launch -N3 --exclude `+bad)
 			assert.Equal(t, slices.DeleteFunc(slices.Clone(everyNode), func(line string) bool { return line[:2] == bad }), c.lines())
-			assert.Contains(t, c.stderr, bad+": --tmp-dir cannot hold treecache: No space left on device")
+			assert.Contains(t, c.file(t, "errors"), bad+" was up without its cache (--tmp-dir cannot hold treecache: No space left on device)")
 		})
 	}
 }

@@ -55,7 +55,7 @@ served as it is now, so steps must not read each other's output through the cach
 func (f *launchFlags) runDaemon(ctx context.Context) error {
 	noteSignals()
 	proc.IgnoreRealTime()
-	if cache, ok := wrap.Running(); ok && !cache.IsOver() && cache.Check() == nil {
+	if cache, ok := wrap.Running(); ok && !cache.IsOver() && !cache.IsKilled() {
 		return errors.New("this job's cache is running already; `treecache stop` ends it")
 	}
 	_, restore := launch.SpareSitePrefix(nil)

@@ -13,6 +13,8 @@ type Orders struct {
 	Seq uint64
 	// Barrier has each host send its state, which shows that it has told of all that came before.
 	Barrier uint64 `json:",omitempty"`
+	// RefuseRanks has each host start no more ranks before it sends that state. Last orders that wait for ranks lift it.
+	RefuseRanks bool `json:",omitempty"`
 	// Passed is the latest barrier that runs have waited for and that is over. Gap is why they now fail, unless they wrap their ranks.
 	Passed uint64 `json:",omitempty"`
 	Gap    string `json:",omitempty"`

@@ -20,6 +20,8 @@ const (
 	adoptAfter = 500 * time.Millisecond
 	// askTime bounds a question to any number of hosts. Each level of the tree keeps hopTime of it, to pass the answers on.
 	askTime, hopTime = 8 * time.Second, 250 * time.Millisecond
+	// glanceTime is enough for a host that is up to refuse a call.
+	glanceTime = 3 * hopTime
 )
 
 // A Conn carries values between two processes that have proved the job's key.
@@ -39,8 +41,8 @@ type Tree struct {
 
 	// Hosts counts the job's, and Own is this one's place.
 	Hosts, Own int
-	// State returns this host's, in answer to a barrier. End carries out the launcher's last orders.
-	State func(barrier uint64) State
+	// State returns this host's, in answer to a Barrier and RefuseRanks. End carries out the launcher's last orders.
+	State func(Orders) State
 	End   func(Ending)
 	// HasRanks reports whether any process here needs the cache.
 	HasRanks func() bool
@@ -52,11 +54,12 @@ type Tree struct {
 
 // A question is for the hosts at Places, which need not include the one that it is sent To.
 type question struct {
-	To      int
-	Places  []int
-	Barrier uint64
-	End     Ending
-	Within  time.Duration
+	To          int
+	Places      []int
+	Barrier     uint64
+	RefuseRanks bool
+	End         Ending
+	Within      time.Duration
 	// Dismissed says that the host which asks has had its last orders.
 	Dismissed bool
 }
@@ -68,10 +71,19 @@ type Answer struct {
 	Standing standing
 }
 
-// Ask gives o's Barrier and End to the hosts at places, by way of a few of those at heads. So it is
+// Ask gives o's Barrier, RefuseRanks and End to the hosts at places, by way of a few of those at heads. So it is
 // a host that finds another to be down, and not the launcher, which may have no route to any.
 func (t *Tree) Ask(heads, places []int, o Orders) map[int]Answer {
-	g, cancel := t.newGathering(context.Background(), question{Barrier: o.Barrier, End: o.End, Within: askTime})
+	return t.ask(heads, places, o, askTime)
+}
+
+// Glance is Ask for hosts that are expected to be silent. Those that are come back Unknown.
+func (t *Tree) Glance(heads, places []int, o Orders) map[int]Answer {
+	return t.ask(heads, places, o, glanceTime)
+}
+
+func (t *Tree) ask(heads, places []int, o Orders, within time.Duration) map[int]Answer {
+	g, cancel := t.newGathering(context.Background(), question{Barrier: o.Barrier, RefuseRanks: o.RefuseRanks, End: o.End, Within: within})
 	defer cancel()
 	var calls sync.WaitGroup
 	for i, branch := range split(places, min(len(heads), width)) {
@@ -111,7 +123,7 @@ func (t *Tree) gather(ctx context.Context, q question) map[int]Answer {
 			own.Standing = busy
 		}
 		if q.Barrier > 0 {
-			own.State = t.State(q.Barrier)
+			own.State = t.State(Orders{Barrier: q.Barrier, RefuseRanks: q.RefuseRanks})
 		}
 		g.answers[t.Own] = own
 	}

@@ -72,7 +72,7 @@ func newNetwork(hosts int, shows func(place int) Presence) *network {
 		n.trees = append(n.trees, &Tree{
 			Hosts: hosts, Own: own, HasRanks: always(false),
 			Dial:  func(ctx context.Context, place int) (Conn, error) { return n.dial(ctx, own, place) },
-			State: func(barrier uint64) State { return State{Seq: uint64(own), Barrier: barrier} },
+			State: func(o Orders) State { return State{Seq: uint64(own), Barrier: o.Barrier} },
 			End: func(e Ending) {
 				n.mu.Lock()
 				defer n.mu.Unlock()

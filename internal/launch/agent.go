@@ -244,7 +244,7 @@ func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 	} else if ctx.Err() != nil {
 		err = nil
 	}
-	if h.HasRanks() && !a.Lasting {
+	if h.RefuseRanks(true); h.HasRanks() && !a.Lasting {
 		err = errors.Join(err, errRanksRemain)
 	}
 	return errors.Join(err, h.Close())

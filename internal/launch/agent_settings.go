@@ -37,6 +37,9 @@ type AgentSettings struct {
 	Lasting bool
 	// AllWrapped says that the command wraps all its ranks.
 	AllWrapped bool `json:",omitempty"`
+	// Started says that there is no command, and Step is the launcher's taskStep.
+	Started bool   `json:",omitempty"`
+	Step    string `json:",omitempty"`
 	// HandsOver says that the launch has a centre's prefix, and so lasts until its hosts agree to give that back.
 	HandsOver bool
 	// RelayPort is the first port that its relay tries.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kestrel.example/treecache/internal/launch/hosts"
@@ -20,34 +21,58 @@ type Allocation = hosts.Allocation
 // Find is hosts.Find, for a command that is to start a cache.
 func Find(ctx context.Context, hostFile string, shellCommand []string) (Allocation, error) {
 	a, err := hosts.Find(ctx, hostFile, shellCommand)
-	if err == nil && a.IsDefault {
-		err = checkNotInScript()
+	if err == nil && hostFile == "" {
+		err = checkNotInScript(a)
 	}
 	return a, err
 }
 
-// checkNotInScript refuses a new cache to a command that has come by ssh to a host of a running script's. It may be
+// checkNotInScript refuses a new cache to a command that has come without its variables to a host of a running script's. It may be
 // a step of that script, for which a second cache would show another view. Nothing proves that, so it cannot join either.
-func checkNotInScript() error {
-	if os.Getenv("SSH_CONNECTION") == "" || !slices.ContainsFunc(procfs.Others(), servesScript) {
+func checkNotInScript(a Allocation) error {
+	const running, ownCache = "a script's cache is running on this machine, and ", ", or for a cache of its own add --hosts <(hostname)"
+	step, id := taskStep(), os.Getenv("SLURM_JOB_ID")
+	switch {
+	case a.IsDefault && os.Getenv("SSH_CONNECTION") != "" && servesScript(func(s AgentSettings) bool { return s.OwnPrefix }):
+		return errors.New(running + "ssh has not passed on the variables that lead to it; " +
+			"in that script, write `treecache run -- ssh HOST " + wrap.ExecMark + " PROGRAM`" + ownCache)
+	case step == "" || os.Getenv("ENVIRONMENT") == "BATCH": // which an srun that keeps variables back drops too
 		return nil
+	case servesScript(func(s AgentSettings) bool { // but launches that are each a task are side by side
+		return s.Variables["SLURM_JOB_ID"] == id && s.Step != step && (s.Started || s.Step == "")
+	}):
+		return errors.New(running + "srun has not passed on the variable that leads to it; add TREECACHE_CACHE to srun's --export" + ownCache)
 	}
-	return errors.New("a script's cache is running on this machine, and ssh has not passed on the variables that lead to it; " +
-		"in that script, write `treecache run -- ssh HOST " + wrap.ExecMark + " PROGRAM`, or for a cache of its own add --hosts <(hostname)")
+	return nil
 }
 
-// servesScript reports whether a process is the user's agent for a command on named hosts, whose ranks need not be wrapped.
-func servesScript(pid int) bool {
+// taskStep returns the number of the step of which this process is a task. It is "" in a batch script, and in the shell of salloc.
+func taskStep() string {
+	if _, err := strconv.ParseUint(os.Getenv(stepVariable), 10, 31); err != nil { // Slurm's own steps have the highest numbers, or negative ones
+		return ""
+	}
+	return os.Getenv(stepVariable)
+}
+
+// servesScript reports whether this machine has an agent of the user's that matches, for a command on named hosts whose ranks need not be wrapped.
+func servesScript(match func(AgentSettings) bool) bool {
+	return slices.ContainsFunc(procfs.Others(), func(pid int) bool {
+		s, isAgent := settingsOf(pid)
+		return isAgent && !s.AllWrapped && !s.Lasting && match(s)
+	})
+}
+
+// settingsOf returns those of a process that is the user's agent on a named host, for a launch that has not finished.
+func settingsOf(pid int) (settings AgentSettings, ok bool) {
 	// Another program's command line is behind a lock that its call on a mount may hold. A listener starts its agents as "exe".
 	if name := procfs.Read(pid, "comm"); name != "treecache\n" && name != "exe\n" {
-		return false
+		return settings, false
 	}
 	words := strings.Split(strings.TrimSuffix(procfs.Read(pid, "cmdline"), "\x00"), "\x00")
 	if len(words) != 5 || words[1] != AgentCommand {
-		return false
+		return settings, false
 	}
 	dir, encoded, host := words[2], words[3], words[4]
-	var settings AgentSettings
-	_ = json.Unmarshal([]byte(encoded), &settings) // or else it has no prefix of its own
-	return settings.OwnPrefix && !settings.AllWrapped && host != "localhost" && owned.Private(dir) == nil
+	ok = json.Unmarshal([]byte(encoded), &settings) == nil && host != "localhost" && owned.Private(dir) == nil && !wrap.Cache{Dir: dir}.IsOver()
+	return settings, ok
 }

@@ -188,7 +188,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	o.HandsOver = spec.SitePrefix && !spec.Lasting
 	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
-	f.settings.AllWrapped = f.allWrapped
+	f.settings.AllWrapped, f.settings.Started, f.settings.Step = f.allWrapped, len(f.command) == 0, taskStep()
 	f.desk.Note(func(j *verdict.Job) { j.Wraps = f.allWrapped })
 	f.settings.complete(f.allocation.Hosts)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))
@@ -224,6 +224,8 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	if err := cmp.Or(err, f.checkBrokenHosts()); err != nil {
 		return err
 	}
+	f.Machine, _ = os.Hostname() // it never fails
+	f.Witnesses = f.relaysOf(slices.Compact([]string{present[0], present[len(present)/2], present[len(present)-1]}))
 	var nodeHosts []string
 	spec.Nodes, nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
 	if err := f.describe(description{spec, nodeHosts, place, f.Cache, f.allocation.Launcher(), f.hosts, f.relaysOf(f.hosts), o.Installed, f.batchJob()}); err != nil {

@@ -10,10 +10,10 @@ import (
 	"kestrel.example/treecache/internal/launch/wrap"
 )
 
-// checkBrokenHosts refuses a command whose ranks need not be wrapped if a host is known to be up without its cache, since the job would fail at its end.
+// checkBrokenHosts refuses a launch if a host is known to be up without its cache. Even a wrapped rank can send a worker there, which leaves no sign.
 func (f *Fleet) checkBrokenHosts() error {
-	if gap := f.desk.Job().Gap(); gap != "" && !f.allWrapped {
-		return fmt.Errorf("%s, and this command could use the prefix there; leave that host out of the job, or %s", gap, wrap.EachStep)
+	if gap := f.desk.Job().Gap(); gap != "" {
+		return fmt.Errorf("%s, and this command could use the prefix there; mend that, or leave the host out of the job, as with sbatch --exclude", gap)
 	}
 	return nil
 }

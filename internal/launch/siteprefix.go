@@ -69,7 +69,7 @@ func (f *Fleet) takeSitePrefix(spec *job.Spec) {
 
 // giveBack ends such a launch. If its hosts do not agree to within patience, its steward goes on trying.
 func (f *Fleet) giveBack(ending control.Ending, patience time.Duration) error {
-	f.desk.Poll()
+	f.desk.Poll(false) // the prefix outlasts the launch, and its hosts count their users as they give it back
 	began := time.Now()
 	f.awaitLeftovers()
 	f.dismiss(ending)

@@ -12,6 +12,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/site/listener"
+	"kestrel.example/treecache/internal/sys/procfs"
 )
 
 // A launch's agents form a control.Tree by way of their relays. A site's listeners form one too, for the end of the job.
@@ -54,7 +55,13 @@ func (a *agent) joinTree(r *relay.Relay, pass string, desc *description) (*contr
 
 func (a *agent) hasRanks() bool {
 	h := a.launcher.Nodes.Load()
-	return h != nil && (h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()))
+	return h != nil && (h.HasRanks() || slices.ContainsFunc(job.Users(h.Nodes[0].Dir.Mount()), a.mayHaveLaunched))
+}
+
+// mayHaveLaunched is false for a process that has its variables from an earlier launch with the same lasting prefix.
+func (a *agent) mayHaveLaunched(pid int) bool {
+	dir := job.Getenv(procfs.EnvironOf(pid), job.DirVariable)
+	return dir == "" || dir == a.Dir
 }
 
 func never() bool { return false }

@@ -186,6 +186,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 func (h *Host) Close() error {
 	missed := make(chan bool, 1)
 	go func() { missed <- h.isMissed() }()
+	h.RefuseRanks(true)
 	h.failRunningRanks()
 	h.stop()
 	h.running.Wait()

@@ -35,7 +35,7 @@ func (n *Node) loseMount(why error, unblock func()) {
 		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
 		_, found := killRanks(guard.SoftwareOf(n.Spec), true, unblock, n.Dir)
-		if runs := found[0].list(); len(runs) > 0 || len(n.ranks()) > 0 {
+		if runs := found[0].list(); len(runs) > 0 || len(n.exposedRanks()) > 0 {
 			n.failForLostMount(why, runs...)
 		}
 		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)

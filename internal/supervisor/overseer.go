@@ -61,14 +61,8 @@ func (n *Node) failJob(why error, found ...job.Runs) {
 	if v.overseer == nil {
 		return
 	}
-	ranks := map[job.Runs][]*os.File{}
-	v.mu.Lock()
-	for rank, of := range v.ranks {
-		if of == n {
-			ranks[v.runsOf[rank]] = append(ranks[v.runsOf[rank]], rank)
-		}
-	}
-	if v.mu.Unlock(); len(ranks) == 0 {
+	ranks := n.exposedRanks()
+	if len(ranks) == 0 {
 		ranks[""] = nil
 	}
 	for _, runs := range found {

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -31,6 +32,10 @@ type verdict struct {
 	first error
 	// ranks holds a pidfd for each running rank, and for each that has ended after its mount.
 	ranks map[*os.File]*Node
+	// plain has those of them that take plain errors. They keep their node going, but what becomes of its mount under them fails nothing.
+	plain []*os.File
+	// refusing says that no more ranks may start.
+	refusing bool
 	// runsOf has those of them that are in any, and hosted counts them.
 	runsOf map[*os.File]job.Runs
 	hosted map[job.Runs]int
@@ -60,41 +65,58 @@ func (n *Node) noteFailure(why error) {
 	}
 }
 
+// RefuseRanks has later ranks turned away, or no longer. A count of ranks is final only after it.
+func (h *Host) RefuseRanks(refuse bool) {
+	h.verdict.change(func() { h.verdict.refusing = refuse })
+}
+
 // enrolled is called before a rank starts.
-func (n *Node) enrolled(rank guard.Rank) {
+func (n *Node) enrolled(rank guard.Rank) error {
+	if !n.follow(rank) {
+		return errors.New("the cache is ending; have the command that started it wait for this rank")
+	}
 	putFirstForOOMKiller(rank.PID, n.host.share)
 	limitThreads(rank.PID, n.host.threadLimit)
 	if !rank.TakesPlainErrors {
-		n.follow(rank.PID, rank.Runs)
+		n.hadRanks.Store(true)
 	}
 	if n.host.hadRanks.Store(true); n.storageFailed.Swap(false) {
 		n.askStorage()
 	}
+	return nil
 }
 
-// follow counts a process among n's ranks until it ends.
-func (n *Node) follow(pid int, runs job.Runs) {
-	n.hadRanks.Store(true)
-	fd, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return // it has ended already, or Linux is older than 5.3 and shows ranks only by their environment
-	}
-	_ = unix.SetNonblock(fd, true) // never fails
-	rank, v := os.NewFile(uintptr(fd), "rank"), &n.host.verdict
+// follow counts a process among n's ranks until it ends, unless ranks are refused.
+func (n *Node) follow(r guard.Rank) (admitted bool) {
+	v := &n.host.verdict
 	v.change(func() {
-		v.ranks[rank] = n
-		v.host(rank, runs)
-	})
-	go func() {
-		if proc.AwaitReadable(rank) && !n.hasLostMount() {
-			v.forget(rank)
+		if admitted = !v.refusing; !admitted {
+			return
 		}
-	}()
+		fd, err := unix.PidfdOpen(r.PID, 0)
+		if err != nil {
+			return // it has ended already, or Linux is older than 5.3 and shows ranks only by their environment
+		}
+		_ = unix.SetNonblock(fd, true) // never fails
+		rank := os.NewFile(uintptr(fd), "rank")
+		if v.ranks[rank] = n; r.TakesPlainErrors {
+			v.plain = append(v.plain, rank)
+		} else {
+			v.host(rank, r.Runs)
+		}
+		go func() {
+			if proc.AwaitReadable(rank) && (r.TakesPlainErrors || !n.hasLostMount()) {
+				v.forget(rank)
+			}
+		}()
+	})
+	return admitted
 }
 
 func (v *verdict) forget(rank *os.File) {
 	v.change(func() {
 		delete(v.ranks, rank)
+		v.plain = slices.DeleteFunc(v.plain, func(other *os.File) bool { return other == rank })
 		v.host(rank, "")
 	})
 	_ = rank.Close()
@@ -116,6 +138,19 @@ func (n *Node) ranks() []*os.File {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Keys(v.ranks)), func(rank *os.File) bool { return v.ranks[rank] != n })
+}
+
+// exposedRanks returns those of them whose errors count, by their runs.
+func (n *Node) exposedRanks() map[job.Runs][]*os.File {
+	v, ranks := &n.host.verdict, map[job.Runs][]*os.File{}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for rank, of := range v.ranks {
+		if of == n && !slices.Contains(v.plain, rank) {
+			ranks[v.runsOf[rank]] = append(ranks[v.runsOf[rank]], rank)
+		}
+	}
+	return ranks
 }
 
 // hasRunningRanks is exact, where ranks may lag.

@@ -1,6 +1,6 @@
 # A right job with no workers can be failed for an idle host that has no cache
 
-Case: `check4-false-workers-fail-job`. Section: 6. Status: limit.
+Case: `check4-false-workers-fail-job`. Section: 6. Status: refused.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
@@ -19,3 +19,6 @@ Case: `check4-false-workers-fail-job`. Section: 6. Status: limit.
 **Why it is a limit.** Commit 4f2d3628 deleted the signs. This script was then right, but [eight tests of workers that found no input failed](../scripts.md). The form with a bare mark starts steps itself, so its failure is now the rule.
 
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.
+
+**Later.** A host that is up but cannot start its cache now refuses every launch, before any rank runs, so the job no longer does its work and then fails: `TestANodeWithAFullDiskIsNamedAndRefusesTheLaunch`.
+The signs of workers stay, for a host whose cache is late or dies during the job, and there they can still fail a right job.

@@ -1,6 +1,6 @@
 # A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0
 
-Case: `lone-worker-absent-cache`. Section: 6. Status: limit.
+Case: `lone-worker-absent-cache`. Section: 6. Status: open.
 
 **Found by** the model that fixed [the form with several workers](driver-rank-ssh-absent-cache.md).
 
@@ -21,3 +21,6 @@ To bar the prefix on that host, as on a login node, needs room in the `/tmp` tha
 **Why it is a limit.** That proof stands, and [a plain `run -- srun` may leave a broken host idle](../scripts.md). With a script in its place, the launch is refused.
 
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.
+
+**Later.** A host that is up but cannot start its cache now refuses every launch, and fails the job if it says so only after the ranks have begun. That ends the case as it was found: `TestAHostThatCannotStartItsCacheFailsAJobThatSendsItsOnlyWorkerThere`.
+The script's `FORM=killed`, in which an idle host's cache is killed during the job, still shows. The one fix left is to fail every job in which that happens, right or not.

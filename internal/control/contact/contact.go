@@ -162,7 +162,7 @@ func (c *Contact) obey(o control.Orders) {
 		h.AskStorage()
 	}
 	if o.Barrier > answered {
-		c.StateAt(o.Barrier)
+		c.StateAt(o)
 		c.send()
 	}
 }
@@ -176,6 +176,7 @@ func (c *Contact) End(e control.Ending) {
 	case control.AfterLeftovers:
 		c.Finish()
 	default: // see control.Tree.Linger
+		c.refuseRanks(false)
 	}
 	c.dismissed.Store(true)
 	c.abandon()
@@ -201,11 +202,20 @@ func (c *Contact) hasLostMount() bool {
 	return h != nil && h.HasLostMount() && !c.wasSound.Load()
 }
 
-// StateAt returns the answer to a barrier. It does not wait for a stream.
-func (c *Contact) StateAt(barrier uint64) control.State {
+func (c *Contact) refuseRanks(refuse bool) {
+	if h := c.Nodes.Load(); h != nil {
+		h.RefuseRanks(refuse)
+	}
+}
+
+// StateAt returns the answer to o's barrier. It does not wait for a stream.
+func (c *Contact) StateAt(o control.Orders) control.State {
+	if o.RefuseRanks && !c.dismissed.Load() {
+		c.refuseRanks(true)
+	}
 	h, lost := c.Nodes.Load(), c.hasLostMount()
 	return c.change(func(s *control.State) {
-		s.Barrier = max(s.Barrier, barrier)
+		s.Barrier = max(s.Barrier, o.Barrier)
 		s.MountLost = s.MountLost || lost
 		s.Used = s.Used || h != nil && h.WasUsed()
 	})

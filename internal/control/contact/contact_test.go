@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/control"
+	"kestrel.example/treecache/internal/control/runs"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -111,6 +112,21 @@ func TestANewStreamGetsAllThatTheOldOneMayHaveLost(t *testing.T) {
 	assert.EqualValues(t, 3, l.state(t).Barrier)
 	assert.False(t, agent.Blame("", errors.New("EIO"))(0), "orders that are replayed change nothing")
 	require.NoError(t, conn.(*net.UnixConn).Close())
+}
+
+func TestARunPassesOnlyOnTheLaunchersWord(t *testing.T) {
+	const run job.RunID = "RUN"
+	passes := control.Orders{Seq: 1, Passed: 9, Rulings: map[job.RunID]control.Ruling{run: {}}}
+	for _, launches := range []bool{false, true} {
+		for line, want := range map[string]error{passes.Line(): nil, control.Orders{End: control.AfterRanks}.Line(): runs.ErrNoWord} {
+			agent, l := open(t)
+			require.NoError(t, agent.Began(run, launches))
+			_, err := io.WriteString(l, line)
+			require.NoError(t, err)
+			assert.Equal(t, want, agent.Ending(run, launches))
+			assert.Equal(t, want != nil, agent.Began("LATER", launches) != nil, "a run that could not pass is refused")
+		}
+	}
 }
 
 func TestAQuestionLeavesTheAgentItsStream(t *testing.T) {

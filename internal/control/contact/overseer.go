@@ -1,13 +1,13 @@
 package contact
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrel.example/treecache/internal/control"
 	"kestrel.example/treecache/internal/control/runs"
-	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/timed"
@@ -31,10 +31,15 @@ func with[T comparable](list []T, v T, has bool) []T {
 }
 
 // Began signs a run in with the launcher too, if it launches ranks. The others, such as the many tasks of a farm, only share its barriers.
-func (c *Contact) Began(id job.RunID, launches bool) {
+func (c *Contact) Began(id job.RunID, launches bool) error {
+	if c.dismissed.Load() {
+		return errors.New("the launch of this job's cache has ended, and only the ranks that it has left are still served; " +
+			"have its script wait for this command, or unset TREECACHE_CACHE for a new cache")
+	}
 	if launches {
 		c.Update(func(s *control.State) { s.Running = with(s.Running, id, true) })
 	}
+	return nil
 }
 
 // Left undoes Began.
@@ -45,32 +50,37 @@ func (c *Contact) Left(id job.RunID) {
 }
 
 // Ending waits for the launcher's verdict on a run.
-func (c *Contact) Ending(id job.RunID, launches bool) {
-	if !launches {
-		c.awaitBarrier(id)
-		return
+func (c *Contact) Ending(id job.RunID, launches bool) error {
+	if launches {
+		c.Update(func(s *control.State) { s.Ending = with(s.Ending, id, true) })
+		return c.awaitWord(func(o control.Orders) (string, bool) {
+			ruling, known := o.Rulings[id]
+			return ruling.Why, known && !ruling.Failing
+		})
 	}
-	c.Update(func(s *control.State) { s.Ending = with(s.Ending, id, true) })
-	if !timed.Poll(runs.Patience, func() bool { _, closed := c.rulingOn(id); return closed }) {
-		c.local.Fail(id, verdict.Failed+c.Host+" has no word from the machine that started the cache")
-	}
-}
-
-// awaitBarrier fails a run that has just ended, if the launcher finds a gap on any host. A launcher that is silent counts as down.
-//
-// The next barrier that this agent hears of may have begun before now. But that one waits for its answer, so the one after it has not.
-func (c *Contact) awaitBarrier(id job.RunID) {
-	s, o, attended := c.now()
+	// The next barrier that this agent hears of may have begun before now. But that one waits for its answer, so the one after it has not.
+	s, _, _ := c.now()
 	wanted := s.Barrier + 2
 	if wanted > s.WantsBarrier {
 		c.Update(func(s *control.State) { s.WantsBarrier = max(s.WantsBarrier, wanted) })
 	}
-	timed.Poll(runs.Patience, func() bool {
-		_, o, attended = c.now()
-		return o.Gap != "" || o.Passed >= wanted || !attended
-	})
-	if o.Gap != "" {
-		c.local.Fail(id, o.Gap)
+	return c.awaitWord(func(o control.Orders) (string, bool) { return o.Gap, o.Passed >= wanted })
+}
+
+// awaitWord returns the failure that read finds in the orders, or nil once it finds a pass. It waits for as long as orders keep coming.
+func (c *Contact) awaitWord(read func(control.Orders) (failure string, passed bool)) error {
+	for {
+		isLast := c.dismissed.Load()
+		_, o, _ := c.now()
+		if failure, passed := read(o); failure != "" {
+			return errors.New(failure)
+		} else if passed {
+			return nil
+		}
+		hasNews := func() bool { _, later, _ := c.now(); return later.Seq > o.Seq || c.dismissed.Load() }
+		if isLast || !timed.Poll(runs.Patience, hasNews) {
+			return runs.ErrNoWord
+		}
 	}
 }
 

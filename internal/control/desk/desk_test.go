@@ -21,6 +21,7 @@ import (
 	"kestrel.example/treecache/internal/control/runs"
 	"kestrel.example/treecache/internal/control/verdict"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // A fakeJob is a Launch, and plays its hosts.
@@ -35,6 +36,8 @@ type fakeJob struct {
 	noShells bool
 	// mayRunOn is what RanOtherSteps was given.
 	mayRunOn []string
+	// endings and refusing have what hosts have been told by way of the tree.
+	endings, refusing sync.Map
 
 	mu     sync.Mutex // guards the rest
 	states []control.State
@@ -49,13 +52,16 @@ func startJob(t *testing.T, hosts int, wraps bool, late ...string) *fakeJob {
 	var names []string
 	for place := range hosts {
 		names = append(names, fmt.Sprint("n", place))
-		f.trees = append(f.trees, &control.Tree{Dial: f.dial, Own: place, End: func(control.Ending) {}, State: func(barrier uint64) control.State {
-			return f.change(place, func(s *control.State) { s.Barrier = barrier })
+		f.trees = append(f.trees, &control.Tree{Dial: f.dial, Own: place, End: func(e control.Ending) { f.endings.Store(place, e) }, State: func(o control.Orders) control.State {
+			if o.RefuseRanks {
+				f.refusing.Store(place, true)
+			}
+			return f.change(place, func(s *control.State) { s.Barrier = o.Barrier })
 		}})
 	}
 	f.Desk = New(f, &control.Tree{Dial: func(ctx context.Context, place int) (control.Conn, error) {
 		if f.noRoute {
-			return nil, timeOut("dial")
+			return nil, timeOut(ctx, "dial")
 		}
 		return f.dial(ctx, place)
 	}}, names, true)
@@ -155,20 +161,20 @@ func (f *fakeJob) AskByShell(host string, o control.Orders) control.Presence {
 	return shows
 }
 
-func timeOut(op string) error {
-	time.Sleep(2500 * time.Millisecond)
+func timeOut(ctx context.Context, op string) error {
+	_ = timed.Sleep(ctx, 2500*time.Millisecond)
 	return &net.OpError{Op: op, Err: os.ErrDeadlineExceeded}
 }
 
-func (f *fakeJob) dial(_ context.Context, place int) (control.Conn, error) {
+func (f *fakeJob) dial(ctx context.Context, place int) (control.Conn, error) {
 	if place > 0 && place == f.walled {
-		return nil, timeOut("dial")
+		return nil, timeOut(ctx, "dial")
 	}
 	switch shows, _ := f.shows(place); shows {
 	case control.Down:
-		return nil, timeOut("dial")
+		return nil, timeOut(ctx, "dial")
 	case control.Stalled:
-		return nil, timeOut("read")
+		return nil, timeOut(ctx, "read")
 	case control.Gone:
 		return nil, syscall.ECONNREFUSED
 	default:
@@ -194,8 +200,8 @@ func (p pipe) Receive(value any, limit time.Duration) error {
 }
 
 func (f *fakeJob) stop() error {
-	f.Poll()
-	f.DismissSilent(control.Now)
+	f.Poll(true)
+	f.Dismiss(control.Now)
 	return f.Job().Judge()
 }
 
@@ -212,7 +218,7 @@ func TestSilentHostsThatNeverHadARankFailNoJobAndCostSeconds(t *testing.T) {
 				if !wraps { // see TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt
 					shells = size.silent
 				}
-				batches := time.Duration((shells + mostShells - 1) / mostShells)
+				batches := time.Duration((shells + mostFutileShells - 1) / mostFutileShells)
 				assert.Less(t, time.Since(began), 6*time.Second+batches*answerTime, "%+v", size)
 				assert.Equal(t, shells, f.shells, "%+v", size)
 				t.Logf("%+v: %v", size, time.Since(began))
@@ -237,14 +243,14 @@ func TestOfManySilentHostsOnlyOneThatIsUpFailsAScript(t *testing.T) {
 				} else {
 					assert.ErrorContains(t, err, want)
 				}
-				assert.LessOrEqual(t, f.mostAtOnce, mostShells)
+				assert.LessOrEqual(t, f.mostAtOnce, map[bool]int{true: mostShells, false: mostShells + mostFutileShells}[noRoute])
 			})
 		}
 	}
 }
 
 func TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt(t *testing.T) {
-	const hosts = 3 * mostShells
+	const hosts = 2 * mostFutileShells
 	for _, down := range []int{0, hosts - 2} {
 		synctest.Test(t, func(t *testing.T) {
 			f := startJob(t, hosts, false)
@@ -253,7 +259,7 @@ func TestAHostThatIsUpFailsAScriptThoughOnlyAShellCanReachIt(t *testing.T) {
 				f.silence(1+place, control.Down)
 			}
 			f.silence(f.walled, control.Gone)
-			assert.ErrorContains(t, f.stop(), "n95 was up without its cache", "%d are down", down)
+			assert.ErrorContains(t, f.stop(), fmt.Sprintf("n%d was up without its cache", f.walled), "%d are down", down)
 		})
 	}
 }
@@ -358,12 +364,57 @@ func TestRunsWaitOnlyOnceForAHostThatIsDown(t *testing.T) {
 	})
 }
 
+func TestAHostThatWasSilentFailsLaterRunsOnceItIsUpWithoutItsCache(t *testing.T) {
+	for _, first := range []control.Presence{control.Down, control.Stalled} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startJob(t, 4, false)
+			f.silence(2, control.Down)
+			f.silence(3, first)
+			f.checkUpTo(1)
+			assert.Empty(t, f.heard().Gap)
+			f.silence(3, control.Gone)
+			f.checkUpTo(2)
+			assert.Contains(t, f.heard().Gap, "n3 was up without its cache")
+		})
+	}
+}
+
+func TestEveryHostRefusesRanksAndIsCountedBeforeAnyIsDismissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startJob(t, 3, true)
+		f.silence(2, control.Present)
+		f.update(2, func(s *control.State) { s.Occupied = true })
+		f.Poll(true)
+		assert.True(t, f.heard().RefuseRanks)
+		_, refuses := f.refusing.Load(2)
+		_, isDismissed := f.endings.Load(2)
+		assert.True(t, refuses)
+		assert.False(t, isDismissed)
+		assert.True(t, f.HasRanks())
+
+		f.Dismiss(control.AfterRanks)
+		synctest.Wait()
+		ending, _ := f.endings.Load(2)
+		assert.Equal(t, control.AfterRanks, ending)
+		assert.NoError(t, f.Job().Judge())
+	})
+}
+
+func TestARunThatEndsAfterTheLastOrdersIsNotPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startJob(t, 2, false)
+		require.NoError(t, f.Ending("EARLY", false))
+		require.NoError(t, f.stop())
+		assert.Equal(t, runs.ErrNoWord, f.Ending("LATE", false))
+	})
+}
+
 func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startJob(t, 3, true)
 		f.silence(0, control.Stalled)
 		f.silence(2, control.Down)
-		f.Poll()
+		f.Poll(true)
 		assert.Equal(t, []string{"n1"}, f.mayRunOn)
 	})
 }

@@ -5,6 +5,8 @@ package runs
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +14,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/control/verdict"
@@ -22,8 +23,18 @@ import (
 
 const socket = "runs.socket"
 
-// Patience bounds an agent's wait for the launcher's verdict on a run. The launcher may first have to wait for a host, and then to ask it afresh.
-const Patience = 30 * time.Second
+const (
+	// Patience is how long a silence lasts before the launcher, or the process that keeps the Book, counts as lost.
+	Patience = 30 * time.Second
+	// beat is how often those that work on a verdict show that they live. It may take longer than Patience, since it waits for hosts.
+	beat = 5 * time.Second
+)
+
+// These are the lines that a Book sends. Any other is a failure.
+const signedIn, judging, passed = "signed in", "judging", "passed"
+
+// ErrNoWord fails a run that the launcher has not passed.
+var ErrNoWord = errors.New(verdict.Failed + "this job's cache has ended, or was cut off, before it could say whether it gave any error")
 
 // Begin has errors in this process's later children reported to it, by whoever serves dir. End returns the first of them.
 // Launches says that its command is a launcher, so that all its ranks are wrapped and may be on any host.
@@ -32,43 +43,50 @@ func Begin(dir string, launches bool) (end func() error, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("reach this job's cache: %w", err)
 	}
-	id, answers := job.NewRunID(), bufio.NewReader(conn)
-	say := func(words ...any) (answer string, inTime bool) {
-		var line atomic.Pointer[string]
-		go func() {
-			_, _ = fmt.Fprintln(conn, words...) // a failure may have been sent before the other end closed
-			text, _ := answers.ReadString('\n')
-			line.Store(&text)
-		}()
-		if !timed.Poll(Patience+2*time.Second, func() bool { return line.Load() != nil }) {
-			return "", false
-		}
-		return *line.Load(), true
-	}
-	if answer, _ := say(id, launches); answer == "" {
-		return nil, errors.Join(errors.New("this job's cache does not answer"), conn.Close())
-	}
-	end = func() error {
-		defer conn.Close()
-		failure, inTime := say()
-		if !inTime {
-			failure = verdict.Failed + "this job's cache does not say whether it gave any error"
-		}
-		if failure = strings.TrimSpace(failure); failure != "" {
-			return errors.New(failure)
-		}
-		return nil // or the launcher has ended, and since then no process has been let go on from an error
+	id := job.NewRunID()
+	if end, err = signIn(conn, id, launches); err != nil {
+		return nil, err
 	}
 	return end, os.Setenv(job.RunsVariable, string(job.RunsOf(append(job.RunsIn(os.Environ()).IDs(), id)...)))
 }
 
+func signIn(conn net.Conn, id job.RunID, launches bool) (end func() error, err error) {
+	answers := bufio.NewReader(conn)
+	hear := func() (line string) { // or "" for silence
+		line, _ = timed.CallAwake(Patience, func() string {
+			line, _ := answers.ReadString('\n')
+			return strings.TrimSpace(line)
+		})
+		return line
+	}
+	_, _ = fmt.Fprintln(conn, id, launches) // or else nothing is heard
+	if answer := hear(); answer != signedIn {
+		return nil, errors.Join(errors.New(cmp.Or(answer, "this job's cache does not answer")), conn.Close())
+	}
+	return func() error {
+		defer conn.Close()
+		_, _ = fmt.Fprintln(conn) // a failure may have been sent before the other end closed
+		for {
+			switch word := hear(); word {
+			case judging:
+			case passed:
+				return nil
+			case "":
+				return ErrNoWord
+			default:
+				return errors.New(word)
+			}
+		}
+	}, nil
+}
+
 // A Judge follows the runs of a Book.
 type Judge interface {
-	// Began is told of each run, and Left when it has gone.
-	Began(id job.RunID, launches bool)
+	// Began is told of each run, and may refuse it. Left is told when it has gone.
+	Began(id job.RunID, launches bool) error
 	Left(id job.RunID)
-	// Ending is told that a run's command has ended. It returns once it has failed the run, or will not.
-	Ending(id job.RunID, launches bool)
+	// Ending is told that a run's command has ended. It returns nil only if the launcher has passed the run.
+	Ending(id job.RunID, launches bool) error
 }
 
 // A Book has the runs that have signed in with one process. Its zero value is ready, and it is safe for concurrent use.
@@ -104,18 +122,41 @@ func (b *Book) serve(conn net.Conn, judge Judge) {
 	if _, err := fmt.Fscanln(lines, &id, &launches); err != nil {
 		return
 	}
-	signedIn := sync.OnceFunc(func() { _, _ = io.WriteString(conn, "\n") })
+	say := func(line string) { _, _ = io.WriteString(conn, line+"\n") } // or else the run has gone
+	admit := sync.OnceFunc(func() { say(signedIn) })
 	b.Add(id, func(failure string) {
-		signedIn()
-		_, _ = fmt.Fprintln(conn, failure) // at once, in case this process ends first
+		admit()
+		say(failure) // at once, in case this process ends first
 	})
-	judge.Began(id, launches)
-	signedIn()
-	if _, err := lines.ReadString('\n'); err == nil {
-		judge.Ending(id, launches)
+	defer judge.Left(id)
+	defer b.Remove(id)
+	if err := judge.Began(id, launches); err != nil {
+		say(err.Error())
+		return
 	}
-	b.Remove(id)
-	judge.Left(id)
+	admit()
+	if _, err := lines.ReadString('\n'); err != nil {
+		return
+	}
+	stop := WhileJudging(func() { say(judging) })
+	err := judge.Ending(id, launches)
+	if stop(); err != nil {
+		b.Fail(id, err.Error())
+	}
+	if b.Remove(id) { // so a later error finds no run that would report it
+		say(passed)
+	}
+}
+
+// WhileJudging calls show at each beat, until stop is called.
+func WhileJudging(show func()) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for timed.Sleep(ctx, beat) == nil {
+			show()
+		}
+	}()
+	return stop
 }
 
 // Add makes a run live. It is told of its first failure.
@@ -128,11 +169,13 @@ func (b *Book) Add(id job.RunID, tell func(failure string)) {
 	b.live[id] = tell
 }
 
-// Remove undoes Add.
-func (b *Book) Remove(id job.RunID) {
+// Remove undoes Add. It reports whether the run was live, and had not failed.
+func (b *Book) Remove(id job.RunID) (wasSound bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	wasSound = b.live[id] != nil
 	delete(b.live, id)
+	return wasSound
 }
 
 // Fail fails a run, if it is live.

@@ -29,6 +29,8 @@ type Host struct {
 	Late, Ready bool
 }
 
+func (h Host) couldNotStart() bool { return h.Reason != "" && !h.Ready }
+
 // A Job is all that a verdict depends on.
 type Job struct {
 	Prefix string
@@ -65,7 +67,7 @@ func (j Job) Judge() error {
 		return err
 	}
 	for _, h := range j.Hosts {
-		if h.Used && j.mayHideErrors(h) {
+		if j.NeedsWordFrom(h) && j.mayHideErrors(h) {
 			return fmt.Errorf(Failed+"there is no word from %s, where a process has used %q", h.Name, j.Prefix)
 		}
 	}
@@ -129,6 +131,8 @@ func (j Job) OnlyWrapped() bool {
 		return false
 	case !j.LacksAHost() && !slices.ContainsFunc(j.Hosts, j.wasLate):
 		return true
+	case slices.ContainsFunc(j.Hosts, Host.couldNotStart): // which refuses the launch, if it is heard of in time
+		return false
 	case j.OnSite, j.OtherSteps: // on a site, the cache has no step of its own from which to count the others
 		return false
 	default:

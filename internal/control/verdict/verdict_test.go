@@ -52,7 +52,7 @@ func TestEachRowOfTheManualsTable(t *testing.T) {
 		launcher, script string
 	}{
 		"nothing goes wrong":                  {Host{Ready: true, Presence: control.Present, State: ranksDone}, succeeds, succeeds},
-		"its cache cannot start":              {Host{Late: true, WasBare: true, Reason: "no room"}, succeeds, bare + " (no room)"},
+		"its cache cannot start":              {Host{Late: true, WasBare: true, Reason: "no room"}, bare + " (no room)", bare + " (no room)"},
 		"its cache starts late":               {Host{Late: true, Ready: true, Presence: control.Present, State: ranksDone}, succeeds, late},
 		"its cache starts late, and is lost":  {Host{Late: true, Ready: true, Presence: control.Down}, succeeds, late},
 		"its cache is still starting":         {Host{Late: true, Presence: control.Present}, succeeds, late},
@@ -103,16 +103,18 @@ func TestEachFixedBugOfAJobsVerdict(t *testing.T) {
 		"clients2-dead-mount-stop-exits-0":          {Host{Ready: true, Presence: control.Present, State: control.State{MountLost: true}}, script, noMount},
 		"core2-mount-dead-between-steps":            {died, script, bare},
 		"clients-late-host-bare-srun-finds-nothing": {wasLate, script, late},
-		"steps2-driver-rank-absent-cache":           {noCache, bySrun, bare},
+		"steps2-driver-rank-absent-cache":           {died, bySrun, bare},
 		"launch3-marked-driver-absent-cache":        {died, bySrun, bare},
-		"driver-rank-ssh-absent-cache":              {noCache, bySSH, bare},
-		"driver-rank-ssh-absent-cache, on a site":   {noCache, covers, bare},
+		"driver-rank-ssh-absent-cache":              {died, bySSH, bare},
+		"driver-rank-ssh-absent-cache, on a site":   {died, covers, bare},
 		"check4-late-host-used-later":               {Host{Late: true, Ready: true, Presence: control.Present, State: readBare}, asItIs, late},
 		"a late host whose ranks waited":            {Host{Late: true, Ready: true, Presence: control.Present, State: ranksDone}, bySSH, succeeds},
 		"workers, and every host has its cache":     {well, bySSH, succeeds},
 		"stop under a rank":                         {Host{Ready: true, Presence: control.Present, State: running}, stopped, lost},
 		"a start that failed says why itself":       {noCache, notBegun, succeeds},
 		"a site's calls wait for a dead cache":      {died, onSite, succeeds},
+		"lone-worker-absent-cache":                  {noCache, asItIs, bare},
+		"site-job-fails-for-finished-node":          {Host{Ready: true, Presence: control.Down, State: ranksDone}, func(j *Job) { j.OnSite = true }, succeeds},
 		"auto-paused-listener-hides-error":          {Host{Ready: true, Presence: control.Down, State: ranksDone}, onSite, noWord},
 	} {
 		j := jobWith(c.n3, true)

@@ -18,6 +18,7 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // A Shell reaches one host at a time. It can be sent to another of the job's hosts, and used there.
@@ -66,7 +67,9 @@ func Start(c *exec.Cmd, isSrun bool) (input io.WriteCloser, output io.Reader) {
 			err = runThroughTee(c, w)
 		} else {
 			c.Stdout, c.Stderr = w, w
-			err = c.Run()
+			if err = proc.WithoutWarnings(c.Start); err == nil {
+				err = c.Wait()
+			}
 		}
 		w.CloseWithError(fmt.Errorf("%s ended: %w", filepath.Base(c.Path), cmp.Or(err, io.EOF)))
 	}()

@@ -29,6 +29,7 @@ func Dial(ctx context.Context, address, pass string) (net.Conn, error) {
 		return nil, err
 	}
 	_ = conn.SetDeadline(time.Now().Add(dialTime))
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
 	_, _ = io.WriteString(conn, pass+" "+askShared+"\n") // or else the read fails too
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
 		return nil, errors.Join(err, conn.Close())

@@ -43,6 +43,9 @@ type Cache struct {
 	Job string
 	// Launcher is the ID of the process that keeps it going.
 	Launcher int
+	// Machine names that process's. Witnesses are the addresses of a few hosts' agents, which listen until the cache ends.
+	Machine   string
+	Witnesses []string `json:",omitempty"`
 	// Remote says that ranks may start elsewhere than as the command's descendants.
 	Remote bool
 	// Namespaced says that ranks enter their node's mount namespace.
@@ -63,6 +66,8 @@ type Cache struct {
 
 	// away says that this process is on one of the job's hosts, and not on the launcher's machine.
 	away bool
+	// lacking says that this machine has no agent of it either, though it has not been stopped.
+	lacking bool
 }
 
 // SchedulersJob is job.SchedulersJob, for this process.

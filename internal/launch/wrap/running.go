@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
@@ -27,9 +30,48 @@ func Running() (c Cache, ok bool) {
 	if description == "" && os.Getenv("SLURM_JOB_NODELIST")+os.Getenv("PBS_NODEFILE") == "" {
 		return runningOnSitePrefix()
 	}
-	ok = json.Unmarshal([]byte(description), &c) == nil && c.Job == SchedulersJob() && c.locate()
-	return c, ok
+	if json.Unmarshal([]byte(description), &c) != nil || c.Job != SchedulersJob() {
+		return c, false
+	}
+	if c.locate() {
+		return c, true
+	}
+	c.lacking = !c.wasStopped()
+	return c, c.lacking
 }
+
+// wasStopped is for a machine where locate has found nothing. That proves it only on the launcher's own.
+// Elsewhere an agent that was killed leaves its directory, but a reboot leaves nothing, so other hosts are called.
+func (c Cache) wasStopped() bool {
+	if machine, _ := os.Hostname(); machine == c.Machine {
+		return true
+	} else if c.OnHost() {
+		return false
+	}
+	const patience = 5 * time.Second
+	outcomes := make(chan error, len(c.Witnesses))
+	for _, address := range c.Witnesses {
+		go func() {
+			conn, err := net.DialTimeout("tcp", address, patience)
+			if err == nil {
+				_ = conn.Close() // that it listens is all
+			}
+			outcomes <- err
+		}()
+	}
+	refused := false
+	for range c.Witnesses {
+		err := <-outcomes
+		if err == nil {
+			return false
+		}
+		refused = refused || errors.Is(err, syscall.ECONNREFUSED)
+	}
+	return refused
+}
+
+// IsKilled reports whether c's launcher is known to be of no more use.
+func (c Cache) IsKilled() bool { return !c.lacking && c.Check() != nil }
 
 // runningOnSitePrefix is Running for a process that has lost the job's variables, as by ssh.
 func runningOnSitePrefix() (Cache, bool) {
@@ -69,6 +111,10 @@ var errLostFiles = errors.New("this job's cache has lost its files in --tmp-dir"
 // Check returns an error if c can serve no step.
 func (c Cache) Check() error {
 	const consequence = ", and a new one would show storage as it is now; `treecache stop` clears it away"
+	if c.lacking {
+		return errors.New("this job's cache is not running on this machine, and a new one would show storage as it is now; " +
+			"use another of the job's nodes, or unset " + cacheVariable + " for a new cache")
+	}
 	if c.hasLostFiles() {
 		return fmt.Errorf("%w"+consequence, errLostFiles)
 	}

@@ -78,7 +78,9 @@ func (e *Holder) enrol(rank guard.Rank) error {
 	if err := e.add(rank); err != nil {
 		return err
 	}
-	e.enrolled(rank)
+	if err := e.enrolled(rank); err != nil {
+		return err
+	}
 	e.mountProcess.Tell(fuse.Notice{Ranks: []guard.Rank{rank}}) // or else the next mount process is told
 	return nil
 }

@@ -27,8 +27,8 @@ type Holder struct {
 	software guard.Software
 	// alarm is the timer of the deadline.Alarm.
 	alarm *os.File
-	// enrolled is called before a rank starts.
-	enrolled func(guard.Rank)
+	// enrolled is called before a rank starts, and may refuse it.
+	enrolled func(guard.Rank) error
 	socket   *net.UnixConn
 
 	// telling is held while the mount process is told anything, and guards mountProcess.
@@ -47,7 +47,7 @@ type Holder struct {
 }
 
 // Open returns the mount holder of the node in dir.
-func Open(dir job.Dir, software guard.Software, alarm *os.File, enrolled func(guard.Rank)) (*Holder, error) {
+func Open(dir job.Dir, software guard.Software, alarm *os.File, enrolled func(guard.Rank) error) (*Holder, error) {
 	m, err := newMooring()
 	if err != nil {
 		return nil, os.NewSyscallError("socketpair", err)

@@ -85,6 +85,17 @@ func WithFirstSignals(start func() error) error {
 	return start()
 }
 
+// WithoutWarnings calls start, whose program then has SIGUSR1 and SIGUSR2 blocked. A scheduler sends those to warn a job, and they would end an ssh.
+func WithoutWarnings(start func() error) error {
+	runtime.LockOSThread() // a child gets the mask of the thread that starts it
+	defer runtime.UnlockOSThread()
+	var warnings, was unix.Sigset_t
+	warnings.Val[0] = 1<<(unix.SIGUSR1-1) | 1<<(unix.SIGUSR2-1)
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &warnings, &was) // never fails
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &was, nil) }()
+	return start()
+}
+
 // DieOf ends this program as s does by default, but leaves no core file, which would replace the command's.
 func DieOf(s syscall.Signal) {
 	runtime.LockOSThread()

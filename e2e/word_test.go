@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestATaskFailsWithItsHostsCacheAndLaterOnesAreRefused(t *testing.T) {
+	c := inCentre(t, pausing+killingAgents+`batch -N3 <<'JOB' &
+#!/bin/sh
+eval "$(treecache start -q)"
+task() { srun -N1 -n1 -w n2 treecache run -q -- "$@"; echo $?; }
+task pause; task echo beside its remains
+pause; task echo as after a reboot
+treecache stop 2>/dev/null; task echo after the stop
+JOB
+paused; end_agent n2; resume
+paused; on n2 umount -l $(on n2 awk '/^treecache /{ print $2 }' /proc/mounts) 2>/dev/null || true; on n2 sh -c 'rm -rf /tmp/treecache-job-*'; resume
+wait $!; sweep n2`)
+	assert.Equal(t, "1\n1\n1\nafter the stop\n0\n", c.stdout)
+	assert.Equal(t, 2, strings.Count(c.stderr, "this job's cache is not running on this machine"))
+}
+
+func TestATaskWithFewVariablesStartsNoSecondCacheBesideAScripts(t *testing.T) {
+	for name, centre := range map[string]string{"plain": "", "at a site": "treecache"} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, `batch -N2 <<'JOB'
+#!/bin/sh
+task() { srun --overlap -N1 -n1 -w n2 --export=$1 treecache run -q -- cat {treecache}/shared/storage/env/data; echo $?; }
+eval "$(treecache start -q)"
+task PATH,HOME; task PATH,HOME,TREECACHE_CACHE
+(unset TREECACHE_CACHE; task ALL)
+treecache stop; task PATH,HOME
+JOB`, centre)
+			assert.Equal(t, "1\ncached\n0\ncached\n0\ncached\n0\n", c.stdout)
+			assert.Contains(t, c.stderr, "add TREECACHE_CACHE to srun's --export")
+		})
+	}
+}
+
+func TestARankWithPlainErrorsKeepsItsCache(t *testing.T) {
+	c := inCentre(t, pausing+`echo 'pause; cat $TREECACHE_PREFIX/shared/storage/env/data >reading 2>&1; mv reading read' >monitor
+echo 'TREECACHE_PLAIN_ERRORS=1 srun --overlap -N1 -w n2 sh monitor & until [ -e paused ]; do sleep 0.05; done' >steps
+batch --nodes=2 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [ -e read ]; do sleep 0.05; done; cat read
+	while pgrep -x treecache >/dev/null; do sleep 0.05; done'`)
+	assert.Equal(t, "0\ncached\n", c.stdout)
+}
+
+// The end waits for n3, which is cut off, and so stays between its count and its last orders.
+func TestARankThatComesOnceItsHostHasCountedIsRefused(t *testing.T) {
+	c := inCentre(t, pausing+`echo n1 n2 n3 >hosts
+printf '#!/bin/sh\n[ ! -e ssh-$1 ] && echo $$ >ssh-$1 && exec ssh "$@"; touch asking; until [ -e tried ]; do sleep 0.05; done; exit 255' >bin/ssh-once; chmod +x bin/ssh-once
+(on n1 as-user treecache run -q --hosts hosts --remote-shell ssh-once -- sh -c 'echo $TREECACHE_DIR >dir; pause' 2>errors && echo 0 || echo $?) &
+paused; kill -KILL $(cat ssh-n3); await grep -q 'lost touch with n3' errors; ip link set n3-eth0 nomaster; resume
+await test -e asking
+on n2 as-user treecache exec --dir $(cat dir) -- echo started || echo refused
+touch tried; wait $!; ip link set n3-eth0 master eth0; await clean`)
+	assert.Equal(t, "refused\n0\n", c.stdout)
+}
+
+func TestACacheEndsThoughItsShellHasTheVariablesOfAnEarlierOne(t *testing.T) {
+	inCentre(t, `echo n1 n2 >hosts
+on n1 as-user sh -c 'eval "$(treecache start -q --hosts hosts)"; treecache stop
+	treecache run -q --hosts hosts -- sh -c "kill \$\$"; true'
+await clean`)
+}
+
+func TestARankThatIsLeftRunningKeepsItsCacheThoughItsHostHasLostTouch(t *testing.T) {
+	c := inCentre(t, notedSSH+savingRank+`echo 'ssh n3 "setsid $* perl rank >/dev/null 2>&1 &"; until [ -e dropped ]; do sleep 0.05; done' >steps
+on n1 as-user treecache run -q --hosts hosts --remote-shell noted-ssh -- sh steps {treecache-exec} 2>errors &
+await test -e started; kill -KILL $(cat ssh-n3); await grep -q 'lost touch with n3' errors; touch dropped
+wait $!; touch go; await test -e saved; cat saved; await clean`)
+	assert.Equal(t, "cached\n", c.stdout)
+}
+
+func TestAWarningToAWholeJobEndsNoSSH(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 >hosts
+on n1 as-user setsid -w sh -c 'trap : USR1; eval "$(treecache start -q --hosts hosts)"; pkill -USR1 -s $$ -x ssh
+	ssh n2 "TREECACHE_CACHE='"'\$TREECACHE_CACHE'"' bin/treecache run -- true"; echo $?; treecache stop'`)
+	assert.Equal(t, "0\n", c.stdout)
+	assert.NotContains(t, c.stderr, "lost touch")
+}
