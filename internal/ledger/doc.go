@@ -24,8 +24,8 @@
 //   - An election needs more than half of the nodes, but a commit only half.
 //   - An idle leader sends no heartbeats. The first node that needs it finds that it is lost.
 //   - Nothing is written to disk. Term and log are in a [Region], which outlives a process
-//     but not a reboot. A node that may have lost it is no voter: it relays and catches up,
-//     but counts towards no quorum. If too few voters are left, fetching stops for good.
+//     but not a reboot. A node that may have lost it, or finds it damaged, is no voter: it relays and
+//     catches up, but counts towards no quorum. If too few voters are left, fetching stops for good.
 //
 // # Why it is safe
 //

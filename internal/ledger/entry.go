@@ -2,12 +2,13 @@ package ledger
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
 )
 
-// An entry is one record of the log: its kind, the size of its body, and the body.
+// An entry is one record of the log: its kind, the size of its body, the body, and a checksum of those.
 type entry []byte
 
 type entryKind byte
@@ -24,25 +25,34 @@ const (
 // maxPart keeps entries small, so that a large value holds up no heartbeat on a slow link.
 const maxPart = 32 << 10
 
-func newEntry(kind entryKind, body []byte) entry { return entry(wire.Writer{byte(kind)}.Bytes(body)) }
+var checksums = crc32.MakeTable(crc32.Castagnoli)
 
-// firstEntry returns the entry that data starts with, or nil.
+func newEntry(kind entryKind, body []byte) entry {
+	e := wire.Writer{byte(kind)}.Bytes(body)
+	return binary.LittleEndian.AppendUint32(e, crc32.Checksum(e, checksums))
+}
+
+// firstEntry returns the entry that data starts with, or nil if that is cut short or damaged.
 func firstEntry(data []byte) entry {
-	if len(data) == 0 {
+	if len(data) <= crc32.Size {
 		return nil
 	}
-	size, n := binary.Uvarint(data[1:])
-	if n <= 0 || size > uint64(len(data)-1-n) {
+	size, n := binary.Uvarint(data[1 : len(data)-crc32.Size])
+	if n <= 0 || size > uint64(len(data)-1-n-crc32.Size) {
 		return nil
 	}
-	return data[:1+n+int(size)]
+	end := 1 + n + int(size)
+	if crc32.Checksum(data[:end], checksums) != binary.LittleEndian.Uint32(data[end:]) {
+		return nil
+	}
+	return data[:end+crc32.Size]
 }
 
 func (e entry) kind() entryKind { return entryKind(e[0]) }
 
 func (e entry) body() []byte {
 	_, n := binary.Uvarint(e[1:])
-	return e[1+n:]
+	return e[1+n : len(e)-crc32.Size]
 }
 
 func termEntry(kind entryKind, t term, token string) entry {

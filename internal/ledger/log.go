@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"slices"
 )
@@ -37,9 +36,18 @@ func openLog(source Region) *log {
 // reserve makes room for a log of the given size.
 func (l *log) reserve(size int) { l.memory = l.source.Grow(headerSize + size) }
 
-func (l *log) load(w word) int { return int(binary.LittleEndian.Uint64(l.memory[w:])) }
+// damaged is the panic of a process that meets damage in its Region. The next process finds that in Map.
+const damaged = "this node's ledger has been damaged, so its cache process must start again"
 
-func (l *log) store(w word, v int) { binary.LittleEndian.PutUint64(l.memory[w:], uint64(v)) }
+func (l *log) load(w word) int {
+	v, sound := w.in(l.memory)
+	if !sound {
+		panic(damaged)
+	}
+	return v
+}
+
+func (l *log) store(w word, v int) { w.put(l.memory, v) }
 
 func (l *log) term() term { return term(l.load(wordTerm)) }
 
@@ -98,6 +106,9 @@ func (l *log) entries(from, to int) iter.Seq2[int, entry] {
 	return func(yield func(int, entry) bool) {
 		for from < min(to, l.end()) {
 			e := firstEntry(l.bytes()[from:])
+			if e == nil && !wholeEntries(l.bytes()) {
+				panic(damaged)
+			}
 			if e == nil || !yield(from, e) {
 				return
 			}

@@ -34,6 +34,23 @@ const (
 	headerSize = int(8 * iota)
 )
 
+// valueBits is how much of a word is its number. The rest is a checksum.
+const valueBits = 52
+
+// sealed returns v with a checksum, which is not 0 for 0.
+func sealed(v uint64) uint64 {
+	const width = 64 - valueBits
+	return v | ^(v^v>>width^v>>(2*width)^v>>(3*width)^v>>(4*width))<<valueBits
+}
+
+func (w word) put(memory []byte, v int) { binary.LittleEndian.PutUint64(memory[w:], sealed(uint64(v))) }
+
+func (w word) in(memory []byte) (v int, sound bool) {
+	stored := binary.LittleEndian.Uint64(memory[w:])
+	value := stored % (1 << valueBits)
+	return int(value), stored == sealed(value)
+}
+
 // A Standing says whether a node can vouch for all that it has ever promised.
 type Standing int
 
@@ -50,7 +67,10 @@ const (
 
 func emptyRegion(s Standing) []byte {
 	memory := make([]byte, headerSize)
-	binary.LittleEndian.PutUint64(memory[wordStanding:], uint64(s))
+	for _, w := range vouching {
+		w.put(memory, 0)
+	}
+	wordStanding.put(memory, int(s))
 	return memory
 }
 
@@ -64,7 +84,7 @@ func (h *heap) Grow(size int) []byte {
 	return h.bytes
 }
 
-// maxRegion is address space only. A grant takes 11 bytes of it.
+// maxRegion is address space only. A grant takes 15 bytes of it.
 const maxRegion = 4 << 30
 
 // regionSize is as much of maxRegion as ulimit -f allows, and leaves most of ulimit -v to the rest of the process.
@@ -82,16 +102,51 @@ func Prepare(f *os.File, s Standing) error {
 	if err != nil || info.Size() > int64(headerSize) {
 		return err
 	}
+	return reset(f, s)
+}
+
+func reset(f *os.File, s Standing) error {
 	if _, err := f.WriteAt(emptyRegion(s), 0); err != nil {
 		return err
 	}
 	return f.Truncate(regionSize())
 }
 
-// Map returns a prepared file as a Region.
+// isSound reports whether a file of a size has all its words and entries. It maps nothing, since to touch a hole takes room.
+func isSound(f *os.File, size int64) bool {
+	header := make([]byte, headerSize)
+	if _, err := f.ReadAt(header, 0); err != nil {
+		return false
+	}
+	for _, w := range vouching {
+		if _, sound := w.in(header); !sound {
+			return false
+		}
+	}
+	end, _ := wordEnd.in(header)
+	if int64(headerSize+end) > size {
+		return false
+	}
+	entries := make([]byte, end)
+	_, err := f.ReadAt(entries, int64(headerSize))
+	return err == nil && wholeEntries(entries)
+}
+
+// Map returns a prepared file as a Region. If that is damaged or short, it becomes that of a node that has rebooted.
 func Map(f *os.File) (Region, error) {
 	info, err := f.Stat()
 	if err != nil {
+		return nil, err
+	}
+	if !isSound(f, info.Size()) {
+		slog.Warn("this node's ledger is damaged, so it counts as rebooted")
+		if err := reset(f, Recovering); err != nil {
+			return nil, fmt.Errorf("empty the damaged ledger: %w", err)
+		}
+	} else if info.Size() < regionSize() {
+		_ = f.Truncate(regionSize()) // it has lost only room to grow, and a mapping can do without that
+	}
+	if info, err = f.Stat(); err != nil {
 		return nil, err
 	}
 	bytes, err := unix.Mmap(int(f.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

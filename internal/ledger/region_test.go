@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -90,4 +91,53 @@ func TestAFullFileSystemOnAnyNodesCostsNoFetchAndNoRoot(t *testing.T) {
 		}
 		require.Less(t, s.now, 3*time.Second, "%v", full)
 	}
+}
+
+// usedFile returns a voter's file with a term and some entries, and a log on it.
+func usedFile(t *testing.T) (*fillable, *log) {
+	f := newFillable(t)
+	l := openLog(f.region(t))
+	l.store(wordTerm, 7)
+	l.write(0, slices.Concat(termEntry(entryTerm, 7, "token"), countEntry(counterOf(idOf(1)), 1), valueEntries(idOf(1), []byte("sample7.dat"))))
+	return f, l
+}
+
+func TestANodeWhoseLedgerIsDamagedOrShortCountsAsRebooted(t *testing.T) {
+	f, l := usedFile(t)
+	whole := slices.Clone(l.memory[:headerSize+l.end()])
+	reopen := func(content []byte) *log {
+		require.NoError(t, f.Truncate(0))
+		_, err := f.WriteAt(content, 0)
+		require.NoError(t, err)
+		return openLog(f.region(t))
+	}
+	rebooted := func(content []byte) bool {
+		l := reopen(content)
+		return l.standing() == Recovering && l.term() == 0 && l.end() == 0
+	}
+	for size := range len(whole) {
+		require.True(t, rebooted(whole[:size]), "cut to %d", size)
+	}
+	for bit := range 8 * len(whole) {
+		flipped := slices.Clone(whole)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		require.True(t, rebooted(flipped), "bit %d", bit)
+	}
+	for _, w := range vouching {
+		zeroed := slices.Clone(whole)
+		clear(zeroed[w:][:8])
+		require.True(t, rebooted(zeroed), "word %d", w)
+	}
+	l = reopen(whole)
+	l.write(l.end(), valueEntries(idOf(2), make([]byte, 100_000)))
+	require.True(t, openLog(f.region(t)).voter(), "it had lost only its spare room")
+}
+
+func TestARunningProcessUsesNothingThatHasBeenDamaged(t *testing.T) {
+	_, l := usedFile(t)
+	l.memory[bytes.Index(l.memory, []byte("7.dat"))] ^= 1
+	require.PanicsWithValue(t, damaged, func() { l.value(0) })
+	require.PanicsWithValue(t, damaged, func() { l.read(0, l.end()) })
+	l.memory[wordTerm] ^= 1
+	require.PanicsWithValue(t, damaged, func() { l.term() })
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,8 @@ func (n *Node) openLedger(c Config) error {
 	if c.JobFile != "" {
 		name := n.Spec.NoteName(n.Node)
 		standing = n.markStart(c.JobFile, name)
-		n.Ledger, n.ledgerPath = openInShm(name)
+		n.Ledger, n.ledgerPath = openInShm(userDir("/dev/shm"), name)
+		keepFresh(n.ledgerPath)
 	}
 	if n.Ledger == nil {
 		fd, err := unix.MemfdCreate("treecache-ledger", unix.MFD_CLOEXEC)
@@ -65,7 +67,7 @@ func (n *Node) markStart(jobFile, name string) ledger.Standing {
 		return ledger.Unsure // even plan's directory could be on an old disk
 	}
 	if owned.MakePrivate(local) == nil {
-		removeOld(local, "*.started", 90*24*time.Hour)
+		removeOld(local, "*.started", name, 90*24*time.Hour)
 		_, _ = job.Note(local, name, "started") // it can show that the node has run, though never that it has not
 	}
 	return ledger.Unsure
@@ -75,12 +77,21 @@ func userDir(parent string) string {
 	return filepath.Join(parent, fmt.Sprint("treecache-", os.Geteuid(), "-nodes"))
 }
 
-// openInShm returns a locked file in /dev/shm for a node's ledger, or nil if there is little
+// ledgerLife is how long a ledger is kept for a node that is down.
+const ledgerLife = time.Hour
+
+// keepFresh stamps a ledger for as long as it exists and this process runs, which writes to a mapping do not.
+func keepFresh(path string) {
+	if os.Chtimes(path, time.Time{}, time.Now()) == nil {
+		time.AfterFunc(ledgerLife/6, func() { keepFresh(path) })
+	}
+}
+
+// openInShm returns a locked file in dir for a node's ledger, or nil if there is little
 // room there. The file keeps what the node's previous run left in it, unless that run
 // still holds the lock, in which case it is a new one.
-func openInShm(name string) (f *os.File, path string) {
+func openInShm(dir, name string) (f *os.File, path string) {
 	const room = 256 << 20
-	dir := userDir("/dev/shm")
 	if owned.MakePrivate(dir) != nil {
 		return nil, ""
 	}
@@ -90,7 +101,7 @@ func openInShm(name string) (f *os.File, path string) {
 	for until := time.Now().Add(startGrace); errors.Is(err, unix.EWOULDBLOCK) && time.Now().Before(until); f, err = lockFile(path, 0) {
 		time.Sleep(5 * time.Millisecond)
 	}
-	removeOld(dir, "ledger-*", time.Hour)
+	removeOld(dir, "ledger-*", name, ledgerLife)
 	if f == nil {
 		_ = os.Remove(path) // it would be out of date at the next start
 		var stat unix.Statfs_t
@@ -114,13 +125,15 @@ func lockFile(path string, flags int) (*os.File, error) {
 	return f, nil
 }
 
-// removeOld clears away what earlier jobs have left in dir, and none is using.
-func removeOld(dir, pattern string, age time.Duration) {
+// removeOld clears away what earlier jobs have left in dir, and none is using. It spares
+// all of the job that has a note named own, since its other nodes here may have yet to start again.
+func removeOld(dir, pattern, own string, age time.Duration) {
+	ownJob, _, _ := strings.Cut(own, "-")
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
 		p := filepath.Join(dir, e.Name())
 		ours, _ := filepath.Match(pattern, e.Name())
-		if info, err := e.Info(); ours && err == nil && time.Since(info.ModTime()) > age {
+		if info, err := e.Info(); ours && !strings.Contains(e.Name(), ownJob) && err == nil && time.Since(info.ModTime()) > age {
 			if f, _ := lockFile(p, 0); f != nil || !info.Mode().IsRegular() {
 				_ = os.Remove(p)
 				_ = f.Close()
