@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -120,7 +121,7 @@ func prepare(label string) (string, error) {
 	defer own.Close()
 	// Its time puts it last in line to be removed. One that cannot be written can still be read.
 	if err := own.Chtimes(LabelName, time.Now(), time.Now()); err != nil && unix.Access(dir+"/"+LabelName, unix.F_OK) != nil {
-		if err := WriteFile(dir+"/"+LabelName, []byte(label)); err != nil {
+		if err := writeIn(own, LabelName, []byte(label)); err != nil {
 			return "", err
 		}
 	}
@@ -228,7 +229,28 @@ func program(command, imports []string) string {
 
 // WriteFile replaces a small file of a memory in one step, so it needs no lock.
 func WriteFile(file string, content []byte) error {
-	return job.ReplaceFile(file, TemporaryName, content)
+	own, err := owned.Open(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	return writeIn(own, filepath.Base(file), content)
+}
+
+func writeIn(own *os.Root, name string, content []byte) error {
+	draft := fmt.Sprint(TemporaryName, rand.Uint64())
+	f, err := own.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err = cmp.Or(err, f.Close()); err == nil {
+		err = own.Rename(draft, name)
+	}
+	if err != nil {
+		_ = own.Remove(draft) // or else a later launch does
+	}
+	return err
 }
 
 // An Info describes a memory.

@@ -28,6 +28,7 @@ func TestAnotherUsersLinkIsNoMemory(t *testing.T) {
 	require.NoError(t, os.Lchown(memory, 54321, 54321))
 	_, err := prepare("software")
 	assert.ErrorContains(t, err, "belongs to another user")
+	assert.ErrorContains(t, WriteFile(filepath.Join(memory, LabelName), nil), "belongs to another user", "as a job that has begun would")
 	assert.NoFileExists(t, filepath.Join(results, LabelName))
 }
 

@@ -144,5 +144,5 @@ func (d *draft) publish(joined []string) error {
 
 func (d *draft) discard() {
 	d.file.Close()
-	_ = os.Remove(d.file.Name()) // or else a later job will
+	d.store.remove(d.file.Name())
 }

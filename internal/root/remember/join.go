@@ -46,12 +46,14 @@ func (s *Writer) copySegment(ctx context.Context, file string) error {
 		}
 		from = segment.Snapshot
 	} else {
-		own, err := image.OpenFile(file)
+		own, err := s.store.open(file)
 		if err != nil {
 			return errUnreadable
 		}
 		defer own.Close()
-		from = own.Snapshot
+		if from, err = image.Read(own); err != nil {
+			return errUnreadable
+		}
 	}
 	for _, part := range from.Parts() {
 		content := make([]byte, part.Length)

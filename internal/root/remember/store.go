@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/sys/owned"
 )
 
 // A draft that has not been written for draftLife was left by a killed job.
@@ -96,24 +97,39 @@ func (s *store) create() (*os.File, error) {
 	if err := unix.Access(s.Dir, unix.W_OK); err != nil {
 		return nil, err
 	}
-	name := s.nextSegment() + ".draft"
-	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	name := path.Base(s.nextSegment()) + ".draft"
+	file, err := own.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
-		if left, err := os.Lstat(name); err == nil && time.Since(left.ModTime()) > draftLife && os.Remove(name) == nil {
+		if left, err := own.Lstat(name); err == nil && time.Since(left.ModTime()) > draftLife && own.Remove(name) == nil {
 			return s.create()
 		}
 		return nil, errBusy
 	}
 	if err == nil && unix.Access(s.nextSegment(), unix.F_OK) == nil {
-		return nil, errors.Join(errBusy, file.Close(), os.Remove(name))
+		return nil, errors.Join(errBusy, file.Close(), own.Remove(name))
 	}
 	return file, err
 }
 
+// open opens a segment that this job has added. A colleague may have given the memory's name to another directory since.
+func (s *store) open(segment string) (*os.File, error) {
+	own, err := owned.Open(s.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer own.Close()
+	return owned.OpenIn(own, path.Base(segment))
+}
+
 // add makes a finished draft the next segment, in place of those that it has joined.
 func (s *store) add(draft string, joined []string) error {
-	info, err := os.Lstat(draft)
-	if err := cmp.Or(err, os.Rename(draft, s.nextSegment())); err != nil {
+	own, err := owned.Open(s.Dir)
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	info, err := own.Lstat(path.Base(draft))
+	if err := cmp.Or(err, own.Rename(path.Base(draft), path.Base(s.nextSegment()))); err != nil {
 		return err
 	}
 	s.segments[s.nextSegment()] = info.Size()
@@ -192,5 +208,5 @@ func (s *store) dropUnused(used []string) {
 func (s *store) giveBack(draft int64) {
 	_, all := s.sizes()
 	_ = memory.Remove(s.Dir)
-	_ = memory.WriteFile(memory.QuotaFile(path.Dir(s.Dir)), fmt.Append(nil, (all+draft)/2))
+	_ = job.ReplaceFile(memory.QuotaFile(path.Dir(s.Dir)), memory.TemporaryName, fmt.Append(nil, (all+draft)/2))
 }
