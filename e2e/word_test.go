@@ -82,3 +82,13 @@ on n1 as-user setsid -w sh -c 'trap : USR1; eval "$(treecache start -q --hosts h
 	assert.Equal(t, "0\n", c.stdout)
 	assert.NotContains(t, c.stderr, "lost touch")
 }
+
+func TestACacheOutlivesEverySSHThoughItsOwnHostHasAnotherName(t *testing.T) {
+	c := inCentre(t, notedSSH+pausing+`echo 10.1.0.1 10.1.0.2 >hosts
+on n1 as-user sh -c 'eval "$(treecache start -q --hosts hosts --remote-shell noted-ssh)"; pause
+	ssh n2 cat $TREECACHE_PREFIX/shared/storage/env/data; treecache stop; echo $?' &
+paused; kill -KILL $(cat ssh-10.*)
+sleep 6 # hosts that had no launcher would leave in about 3 s
+resume; wait $!; await clean`)
+	assert.Equal(t, "cached\n0\n", c.stdout)
+}

@@ -222,7 +222,7 @@ func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 		}
 		defer cancel()
 		<-a.launcher.Alone.Done()
-		w := control.Watch{IsAttended: a.launcher.IsAttended, IsDismissed: a.launcher.IsDismissed, Return: agentsReturn}
+		w := control.Watch{IsAttended: a.isAttended, IsDismissed: a.launcher.IsDismissed, Return: agentsReturn}
 		if tree.Hosts > 1 {
 			w.Grace = lingerGrace
 		}
@@ -248,6 +248,15 @@ func (a *agent) supervise(c supervisor.Config, tree *control.Tree) error {
 		err = errors.Join(err, errRanksRemain)
 	}
 	return errors.Join(err, h.Close())
+}
+
+// isAttended reports whether the launcher may still give orders. On its own machine that needs no stream, which is an ssh if the host file has another name for it.
+func (a *agent) isAttended() bool {
+	if a.launcher.IsAttended() {
+		return true
+	}
+	_, noLauncher := scratch.Owner(wrap.Cache{Dir: a.Dir}.LauncherDir())
+	return noLauncher == nil && !a.launcher.IsDismissed()
 }
 
 // slots finds this host's nodes, and gives each the reserved listener, or one on the port that the host file names.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/launch/hosts"
+	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/sys/timed"
@@ -97,15 +98,21 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 // this process. Outside a job, it is closed when no agent is left.
 func (f *Fleet) whenOver() (_ <-chan struct{}, inJob bool) {
 	script, inJob := proc.JobScript()
-	if !inJob {
-		return f.ended, false
-	}
-	over := make(chan struct{})
+	over, goesOn := make(chan struct{}), func() bool { return !script.Exiting() }
 	go func() {
 		defer close(over)
-		for !script.Exiting() {
+		if !inJob {
+			<-f.ended
+			goesOn = f.hasAgentHere // which may have lost only its ssh
+		}
+		for goesOn() {
 			time.Sleep(time.Second)
 		}
 	}()
-	return over, true
+	return over, inJob
+}
+
+func (f *Fleet) hasAgentHere() bool {
+	_, none := scratch.Owner(f.Dir)
+	return none == nil && f.OnHost()
 }

@@ -23,4 +23,4 @@ To bar the prefix on that host, as on a login node, needs room in the `/tmp` tha
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.
 
 **Later.** A host that is up but cannot start its cache now refuses every launch, and fails the job if it says so only after the ranks have begun. That ends the case as it was found: `TestAHostThatCannotStartItsCacheFailsAJobThatSendsItsOnlyWorkerThere`.
-The script's `FORM=killed`, in which an idle host's cache is killed during the job, still shows. The one fix left is to fail every job in which that happens, right or not.
+The script's other form, in which an idle host's cache is killed during the job, still shows. The one fix left is to fail every job in which that happens, right or not.

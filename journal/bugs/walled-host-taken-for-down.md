@@ -27,3 +27,5 @@ That cost has the open row `down-hosts-delay-end`, whose script runs that simula
 More shells at a time would take the launcher past 200 descriptors.
 A shorter wait for each shell would take a slow login for a host that is down. One Slurm step on all silent hosts is aborted if any of them is dead.
 To have the hosts that are up start the shells would need no guess. But it is a new request between agents, and helps only where hosts can reach each other by `ssh` or `srun`.
+
+**Later.** Shells to hosts that others cannot reach now run 512 at a time, for runs too. The end takes 15 s with 257 down, and 45 s with 2,000, so that row stays open.

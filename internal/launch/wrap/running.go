@@ -59,7 +59,7 @@ func (c Cache) wasStopped() bool {
 			outcomes <- err
 		}()
 	}
-	refused := false
+	refused := len(c.Witnesses) == 0
 	for range c.Witnesses {
 		err := <-outcomes
 		if err == nil {

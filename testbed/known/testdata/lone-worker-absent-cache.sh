@@ -1,6 +1,6 @@
 #!/bin/bash
-# 'run -- srun -N1 -n1 driver.sh', whose one rank starts one worker, on n3, by ssh. n3 is up, but has no cache, since its /tmp is full.
-# FORM=killed: instead, n3's cache is killed before the worker starts. FORM=script: no outer srun, where the job rightly fails. CONTROL=1: no fault.
+# 'run -- srun -N1 -n1 driver.sh', whose one rank starts one worker, on n3, by ssh. n3's cache is killed before the worker starts.
+# FORM=full: instead, its /tmp is full, which refuses the launch. FORM=script: no outer srun, where the job rightly fails. CONTROL=1: no fault.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 set -u
 tc=${TREECACHE:-${BIN:?}/treecache}
@@ -27,7 +27,7 @@ chmod 755 driver.sh; chown -R scientist: ..; sleep 1
 [[ $CONTROL || $FORM == killed ]] || on n3 sh -c 'mount -o remount,size=1m /tmp && { cat /dev/zero >/tmp/full; true; }' 2>/dev/null || exit 2
 outer="srun --overlap -N1 -n1 -w n1"; [[ $FORM == script ]] && outer=
 as-user sbatch -Q --wait -N3 --exclusive -t 3 -o /shared/out --wrap "treecache run --path /shared/fs/in -- $outer ./driver.sh {treecache}/shared/fs/in" & job=$!
-await '[[ -e /shared/begun ]]'
+await '[[ -e /shared/begun ]] || ! kill -0 $job 2>/dev/null'
 if [[ ! $CONTROL && $FORM == killed ]]; then # this cluster has its own process IDs
 	kill -KILL $(pgrep --ns "$(</run/cluster/n3.pid)" --nslist uts -u scientist) || exit 2; sleep 3
 fi
@@ -37,5 +37,5 @@ grep -q 'found 0' /shared/out || exit 2
 wrong "a worker was told that its input does not exist, and the job exits 0"
 END
 chmod -R 755 "$W/bin" "$W/disk"; chown -hR 4242:4242 "$W/disk"
-CONTROL=${CONTROL-} FORM=${FORM-} timeout 170 testbed/slurm/cluster 3 "$W" drive
+CONTROL=${CONTROL-} FORM=${FORM-killed} timeout 170 testbed/slurm/cluster 3 "$W" drive
 case $? in 0) exit 0 ;; 10) exit 1 ;; *) exit 2 ;; esac
