@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/launch/submit"
 	"kestrel.example/treecache/internal/supervisor"
@@ -33,6 +34,8 @@ type jobFlags struct {
 	dryRun     bool
 	// frozen is what `treecache submit` has saved for this job.
 	frozen submit.Record
+	// layout is the job's files, with those in place of the live ones.
+	layout outline.Layout
 	// found is set by plan.
 	found software.Found
 }

@@ -15,6 +15,7 @@ import (
 
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/versions"
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/software"
@@ -83,14 +84,19 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	f.adviseArray(spec)
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
-	search.Editables = f.frozen.Editables
+	search.Layout = f.layout
 	search.IsScript = func(isShell bool) bool { return f.isScript != nil && f.isScript(isShell) }
 	search.MayPlace = func(isScript bool) bool { return f.mayPlace(spec, isScript) }
 	f.found = software.Find(spec, search)
-	if f.found.PrefixOnly && len(spec.InPlace) > 0 {
-		return nil, f.refuseNamespace(spec)
+	if err := f.found.CheckMoved(); err != nil {
+		return nil, err
 	}
-	if err := cmp.Or(f.checkProvable(spec, command, mounts), f.found.CheckExclusions(), f.checkFrozen(spec)); err != nil {
+	if f.found.PrefixOnly && len(spec.InPlace) > 0 {
+		if err := f.refuseNamespace(spec); err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(f.checkProvable(spec, command, mounts), f.found.CheckExclusions(), f.checkFrozen(spec), f.checkShells()); err != nil {
 		return nil, err
 	}
 	if late := f.found.Unfollowed; len(late) > 0 {
@@ -231,7 +237,9 @@ func (f *jobFlags) checkInstalls(spec *job.Spec, saved image.Info, files *storag
 		searched = append(searched, filepath.SplitList(os.Getenv(name))...)
 	}
 	changed, _ := timed.Call(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
-		return saved.Installed(used, searched, files.List), nil
+		return saved.Installed(used, searched, func(dir string) item.Listing {
+			return slices.DeleteFunc(files.List(dir), func(n item.Name) bool { return slices.Contains(f.frozen.Live, filepath.Join(dir, n.Name)) }) // which the snapshot lacks
+		}), nil
 	})
 	holds := func(e job.Environment) bool { return job.Holds(saved.Dir, e.Dirs...) }
 	switch {

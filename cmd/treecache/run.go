@@ -75,7 +75,7 @@ var errInterrupted = errors.New("interrupted")
 func (f *launchFlags) run(ctx context.Context, command []string) error {
 	planned, restore := launch.SpareSitePrefix(command)
 	inCache := strings.Contains(planned[0], "{treecache") || len(f.Snapshots) > 0
-	if _, err := rank.Find(command[0]); err != nil && !inCache {
+	if _, err := rank.Find(command[0]); err != nil && !inCache && !mayBeFrozen(ctx) {
 		return err
 	}
 	fleet, err := f.startForSteps(ctx, planned)
@@ -190,6 +190,9 @@ func runOn(ctx context.Context, cache wrap.Cache, command []string) error {
 		return killedBy(status.Signal())
 	case status.ExitStatus() != 0:
 		return exitStatus(status.ExitStatus())
+	}
+	if installed, _ := cache.Installed(); installed != nil { // or else the cache has ended, and fails the job by itself
+		return installed.CheckLibraries() // which ranks may have loaded at any time
 	}
 	return nil
 }

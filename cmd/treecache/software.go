@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,7 +26,10 @@ const softwareVariable = "TREECACHE_SOFTWARE"
 
 // searchFor says where to look for the software of the ranks that command starts.
 func searchFor(command []string, mounts storage.Mounts) software.Search {
-	line, _ := cmdline.Parse(command) // any other is the ranks' own
+	line, unwrapped := cmdline.Parse(command)
+	if errors.Is(unwrapped, cmdline.ErrNoLauncher) || errors.Is(unwrapped, cmdline.ErrNoProgram) || slices.Contains(command, wrap.ExecMark) {
+		unwrapped = nil // the command is the ranks' own, or has none, or the mark shows where theirs begins
+	}
 	launcher, ranks := line.Split()
 	if at := slices.Index(command, wrap.ExecMark); at >= 0 {
 		launcher, ranks = command[:at], command[at+1:]
@@ -35,7 +39,7 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 	return software.Search{
 		Command: ranks, Others: otherStarts(line, len(launcher)), Self: self, WorkDir: workDir, WorkDirCached: cached,
 		Environ: slices.Concat(os.Environ(), launcher), // which may begin with `env NAME=value`
-		Steps:   len(launcher) == 0,
+		Steps:   len(launcher) == 0, Unwrapped: unwrapped,
 		IsMountPoint: func(dir string) bool {
 			mounted, _ := mountinfo.Mounted(dir) // what cannot be looked at is none
 			return mounted
@@ -119,6 +123,9 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	}
 	for _, r := range byReason(f.found.Left) {
 		say("left on storage: %s (%s)", firstFew(r.dirs), r.why)
+	}
+	for _, n := range f.found.Partial {
+		say("left on storage: what %q holds outside its packages and directories such as lib, where that is reached by its ordinary path (%s); ranks work there, so it cannot be in place", n.Dir, n.Why)
 	}
 	if f.found.ImportsWorkDir {
 		say("left on storage: what `python -m` finds in the working directory; --software covers it only with `srun --chdir %s$PWD`", job.PrefixMark)
@@ -223,4 +230,12 @@ func firstFew(paths []string) string {
 		list += fmt.Sprintf(" and %d more", len(paths)-most)
 	}
 	return list
+}
+
+// checkShells is for a launch. The ranks of `treecache local` are often shells that use the prefix themselves, and `plan` has no launcher.
+func (f *jobFlags) checkShells() error {
+	if !f.steps {
+		return nil
+	}
+	return f.found.CheckShells()
 }

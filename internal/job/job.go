@@ -62,6 +62,10 @@ type Spec struct {
 	FrozenEnvironment, FrozenCode []string
 	// Unfrozen are the paths in those that come from live storage: input, and what the user has excluded.
 	Unfrozen []string
+	// FrozenLinks are the targets, at the submission, of the symlinks outside those by which they name each other.
+	FrozenLinks map[string]string
+	// Linked is the code elsewhere that their own symlinks lead to.
+	Linked []Linked
 	// SavedNames are other names of those, or of their parts. They are sought only where the prefix alone serves them.
 	SavedNames []Tree
 	// UnknownProgram says that the launch has not found the ranks' program, which only a snapshot may have.
@@ -107,6 +111,13 @@ type Spec struct {
 	Deadline time.Duration
 	// CacheMemory is the most bytes of a node's cache that are in memory, or 0 to suit the machine.
 	CacheMemory int
+}
+
+// A Linked is a snapshot of some of the files below Dir. All else there is live.
+type Linked struct {
+	Dir, File string
+	// Whole are the directories that it has all of.
+	Whole []string
 }
 
 // Patience returns how long a request may wait for its items, which leaves slack within the Deadline.
@@ -169,11 +180,7 @@ func (s *Spec) Hosts() []string {
 }
 
 // Saved reports whether a saved snapshot, and not live storage, serves path.
-func (s *Spec) Saved(path string) bool {
-	return slices.ContainsFunc(s.SavedDirs, func(dir string) bool {
-		return Within(path, dir) && !slices.ContainsFunc(s.Unfrozen, func(live string) bool { return Within(path, live) && Within(live, dir) })
-	})
-}
+func (s *Spec) Saved(path string) bool { return WithinBut(path, s.SavedDirs, s.Unfrozen) }
 
 // SavedWhole returns those of SavedDirs to which every path of a rank's is meant to lead.
 func (s *Spec) SavedWhole() []string {

@@ -55,6 +55,13 @@ func WithinAny(path string, dirs []string) bool {
 	return slices.ContainsFunc(dirs, func(dir string) bool { return Within(path, dir) })
 }
 
+// WithinBut reports whether path is within one of dirs, and within none of the exceptions that lie in that one.
+func WithinBut(path string, dirs, exceptions []string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool {
+		return Within(path, dir) && !slices.ContainsFunc(exceptions, func(e string) bool { return Within(path, e) && Within(e, dir) })
+	})
+}
+
 // Holds reports whether one of paths is within dir.
 func Holds(dir string, paths ...string) bool {
 	return slices.ContainsFunc(paths, func(p string) bool { return Within(p, dir) })

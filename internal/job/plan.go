@@ -127,7 +127,7 @@ func (s *Spec) makeAbsolute(cwd string, openSnapshot SnapshotOpener) (err error)
 	}
 	s.Paths = resolve("--path", s.Paths, s.SavedDirs...)
 	s.Preloads = resolve("--preload", s.Preloads, s.SavedDirs...)
-	s.Software = resolve("--software", s.Software)
+	s.Software = resolve("--software", s.Software, s.FrozenCode...)
 	s.InPlace = resolve("--in-place", s.InPlace)
 	s.Excluded = resolve("--exclude", s.Excluded)
 	if s.Order != "" {
@@ -180,6 +180,8 @@ func (s *Spec) resolve() (err error) {
 		for _, dir := range dirs {
 			point, bad := filepath.EvalSymlinks(dir + "/.")
 			switch {
+			case bad != nil && slices.Contains(s.FrozenCode, dir) && flag == "--software": // its snapshot still has it
+				point = dir
 			case bad != nil:
 				err = fmt.Errorf("%s: %q: %w", flag, dir, bad)
 			case point == "/":

@@ -16,6 +16,9 @@ const NoUserInstall = "PIP_USER=0"
 // SearchPaths are the variables that list directories of code. --software relocates no others.
 var SearchPaths = strings.Fields("PATH LD_LIBRARY_PATH PYTHONPATH PYTHONHOME PYTHONUSERBASE R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB CLASSPATH")
 
+// PreloadVariable lists libraries, with colons or spaces between them.
+const PreloadVariable = "LD_PRELOAD"
+
 // A Tree is a directory that --software names. To relocate it is to put the prefix before
 // a rank's program, script and search paths where they lead into it, which needs no namespace.
 type Tree struct {

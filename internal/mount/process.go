@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -75,13 +74,14 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 		return fmt.Errorf("read the root directory: %w", err)
 	}
 	traces.load(ctx, live)
-	var snapshots []*image.Snapshot
+	var saved layers
 	if err := hold.outlast(func() (err error) {
-		root, snapshots, err = graft(ctx, live, local.Spec, room)
+		root, saved, err = graft(ctx, live, local.Spec, room)
 		return err
 	}); err != nil {
 		return err
 	}
+	snapshots := saved.whole()
 	warnOfSize(local, snapshots, room)
 	savedBytes := sizeOfSoftware(local.Spec, snapshots)
 	runtime.GOMAXPROCS(2*(ownCores-len(lookers)) + len(lookers)) // a reader must not wait for the runtime to take a processor from a filler
@@ -125,6 +125,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	}
 	if err := describeStorage(&options, spec, fence); err != nil {
 		return err
+	}
+	if len(spec.FrozenEnvironment)+len(spec.FrozenCode) > 0 {
+		options.IsFrozen = func(path string) bool { return saved.isFrozen(spec, path) }
 	}
 	options.Unlocked = func(ctx context.Context, file string) error {
 		if spec.Saved(file) && isSaved(snapshots, file) || job.WithinAny(file, []string{job.RankDir, job.ScriptsDir}) {

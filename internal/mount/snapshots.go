@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -15,35 +16,41 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
+// A layer is a snapshot in the job's view. Linked is set if it has only a part of its directory.
+type layer struct {
+	*image.Snapshot
+	linked *job.Linked
+}
+
+// layers are all of a job's. An outer one comes first, or it would hide those inside it.
+type layers []layer
+
 // graft returns live with the job's saved snapshots grafted onto it.
-func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) (root view.Node, snapshots []*image.Snapshot, err error) {
-	snapshots = make([]*image.Snapshot, len(spec.Snapshots))
-	var opens errgroup.Group
-	for i, file := range spec.Snapshots {
-		opens.Go(func() (err error) {
-			if spec.SavesInput(file) {
-				snapshots[i], err = image.OpenInput(ctx, live, file, room.Job)
-			} else {
-				snapshots[i], err = image.OpenTree(ctx, live, file)
-			}
-			return err
-		})
-	}
-	if err := opens.Wait(); err != nil {
+func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) (root view.Node, all layers, err error) {
+	if all, err = openLayers(ctx, live, spec, room); err != nil {
 		return nil, nil, err
 	}
-	// An outer tree goes first, or it would hide the trees inside it.
-	slices.SortStableFunc(snapshots, func(a, b *image.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
 	mounts, err := storage.ReadMounts()
 	if err != nil {
 		return nil, nil, err
 	}
 	root = live
-	for _, s := range snapshots {
+	for _, link := range slices.Sorted(maps.Keys(spec.FrozenLinks)) {
+		if root, err = view.GraftLink(ctx, root, link, spec.FrozenLinks[link]); err != nil {
+			return nil, nil, fmt.Errorf("serve the frozen symlink %q: %w", link, err)
+		}
+	}
+	for _, s := range all {
 		s.LeadsToStorage = mounts.LeadsToStorage
-		root, err = view.Graft(ctx, root, s.Dir(), s.Root())
+		whole := []string{s.Dir()}
+		if s.linked == nil {
+			root, err = view.Graft(ctx, root, s.Dir(), s.Root())
+		} else {
+			whole = s.linked.Whole
+			root, err = view.Overlay(ctx, root, s.Root(), *s.linked)
+		}
 		for _, path := range spec.Unfrozen {
-			if err == nil && job.Within(path, s.Dir()) {
+			if err == nil && job.WithinAny(path, whole) {
 				root, err = view.Uncover(ctx, root, live, path)
 			}
 		}
@@ -51,7 +58,52 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 	}
-	return root, snapshots, nil
+	return root, all, nil
+}
+
+func openLayers(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) (layers, error) {
+	all := make(layers, len(spec.Snapshots)+len(spec.Linked))
+	var opens errgroup.Group
+	for i, file := range spec.Snapshots {
+		opens.Go(func() (err error) {
+			if spec.SavesInput(file) {
+				all[i].Snapshot, err = image.OpenInput(ctx, live, file, room.Job)
+			} else {
+				all[i].Snapshot, err = image.OpenTree(ctx, live, file)
+			}
+			return err
+		})
+	}
+	for i, linked := range spec.Linked {
+		l := &all[len(spec.Snapshots)+i]
+		l.linked = &linked
+		opens.Go(func() (err error) {
+			l.Snapshot, err = image.OpenTree(ctx, live, linked.File)
+			return err
+		})
+	}
+	if err := opens.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(all, func(a, b layer) int { return len(a.Dir()) - len(b.Dir()) })
+	return all, nil
+}
+
+// whole returns the snapshots that have all of their directories.
+func (all layers) whole() (snapshots []*image.Snapshot) {
+	for _, s := range all {
+		if s.linked == nil {
+			snapshots = append(snapshots, s.Snapshot)
+		}
+	}
+	return snapshots
+}
+
+// isFrozen reports whether a real path comes from a snapshot that `treecache submit` saved.
+func (all layers) isFrozen(spec *job.Spec, path string) bool {
+	return job.WithinBut(path, slices.Concat(spec.FrozenEnvironment, spec.FrozenCode), spec.Unfrozen) || slices.ContainsFunc(all, func(s layer) bool {
+		return s.linked != nil && (job.WithinBut(path, s.linked.Whole, spec.Unfrozen) || s.HasFile(path))
+	})
 }
 
 // isSaved reports whether a file's bytes come from one of graft's snapshots. Its save has tested the file's lock.

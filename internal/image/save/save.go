@@ -76,7 +76,7 @@ type Choices struct {
 // differs from the version that out leads to now.
 // If it fails, or nothing differs, out is as it was.
 func Save(ctx context.Context, dir, out string, asked Choices, storage Storage, progress *Progress) (Result, error) {
-	dir, out, err := locate(dir, out)
+	dir, out, err := locate(dir, out, storage.Omits)
 	if err != nil {
 		return Result{}, err
 	}
@@ -118,7 +118,7 @@ var errCurrent = errors.New("the present version holds the tree as it is")
 // fill writes and checks all of a draft, and returns the tree that it holds. With errCurrent it returns the tree too.
 func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string, asked Choices, storage Storage, progress *Progress) ([]*node, error) {
 	place, err := draft.Dir()
-	if err := cmp.Or(err, checkOutside(place, dir)); err != nil {
+	if err := cmp.Or(err, checkOutside(place, dir, storage.Omits)); err != nil {
 		return nil, err
 	}
 	writer := pack.NewWriter(draft.File, format.Compress)
@@ -170,7 +170,7 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 
 // locate returns the absolute paths of dir and out, with no symlinked
 // directories in them.
-func locate(dir, out string) (string, string, error) {
+func locate(dir, out string, omits func(path string) bool) (string, string, error) {
 	dir, err := resolve(dir)
 	if err != nil {
 		return "", "", err
@@ -185,7 +185,7 @@ func locate(dir, out string) (string, string, error) {
 	if out = filepath.Join(parent, name); versions.IsAlias(out) {
 		return "", "", fmt.Errorf("%q is only a symlink to another name: save to that name, or remove the symlink", out)
 	}
-	return dir, out, cmp.Or(checkProvable(dir), checkProvable(out), checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
+	return dir, out, cmp.Or(checkProvable(dir), checkProvable(out), checkOutside(out, dir, omits), checkOutside(versions.Dir(out), dir, omits))
 }
 
 // checkProvable refuses a real path on storage that hides changes. A save could validate nothing there, and no job would read a snapshot there.
@@ -210,8 +210,8 @@ func checkCount(dir string, nodes []*node) error {
 	return nil
 }
 
-func checkOutside(out, dir string) error {
-	if job.Within(out, dir) {
+func checkOutside(out, dir string, omits func(path string) bool) error {
+	if job.Within(out, dir) && (omits == nil || !omits(out)) {
 		return fmt.Errorf("%q is inside %q, which must not change while it is saved: save it somewhere else", out, dir)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package software
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,7 +9,9 @@ import (
 	"strings"
 	"syscall"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/prefetch/loader"
 )
 
@@ -25,7 +28,7 @@ func mayBeBinary(dir, name string) bool {
 // sampleBinaries follows the first few binaries of a directory.
 func (f *finder) sampleBinaries(dir string) {
 	left := 2
-	for _, e := range f.Files.List(dir) {
+	for _, e := range f.list(dir) {
 		if left > 0 && e.Type != syscall.DT_DIR && mayBeBinary(dir, e.Name) {
 			f.followBinary(filepath.Join(dir, e.Name))
 			left--
@@ -43,12 +46,11 @@ func (f *finder) checkBinaries(top string) bool {
 		if f.isEnvironment(queue[i]) || job.WithinAny(queue[i], f.spec.Excluded) {
 			continue
 		}
-		entries, _ := os.ReadDir(queue[i]) // and not through Files, whose pins go to every node
-		for _, e := range entries {
-			path := filepath.Join(queue[i], e.Name())
-			if e.IsDir() && e.Name() != "__pycache__" && e.Name()[0] != '.' {
+		for _, e := range f.Layout.List(queue[i], listUnpinned) {
+			path, isDir := filepath.Join(queue[i], e.Name), e.Type == syscall.DT_DIR
+			if isDir && e.Name != "__pycache__" && e.Name[0] != '.' {
 				queue = append(queue, path)
-			} else if !e.IsDir() && mayBeBinary(queue[i], e.Name()) {
+			} else if !isDir && mayBeBinary(queue[i], e.Name) {
 				f.followBinary(path)
 				binaries++
 			}
@@ -60,6 +62,15 @@ func (f *finder) checkBinaries(top string) bool {
 	return true
 }
 
+// listUnpinned does not read through Files, whose pins go to every node.
+func listUnpinned(dir string) (names item.Listing) {
+	entries, _ := os.ReadDir(dir) // what cannot be listed holds no binary that ranks could find by a search
+	for _, e := range entries {
+		names = append(names, item.Name{Name: e.Name(), Type: outline.TypeOf(e.Type())})
+	}
+	return names
+}
+
 // followBinary deals with the directories of shared storage that a program or library names, and
 // then with its libraries there. What a named tree's binaries need goes in place with it.
 func (f *finder) followBinary(file string) {
@@ -67,7 +78,7 @@ func (f *finder) followBinary(file string) {
 		return
 	}
 	tree, _ := job.TreeOf(file, f.spec.Trees)
-	resolved := realPath(file)
+	resolved := f.realPath(file)
 	if tree.Real == "" {
 		tree, _ = job.TreeOf(resolved, f.spec.Trees)
 	}
@@ -85,7 +96,7 @@ func (f *finder) followBinary(file string) {
 	for _, dir := range dirs {
 		switch {
 		case !f.serves(dir):
-		case optedIn || job.WithinAny(realPath(dir), f.Named):
+		case optedIn || job.WithinAny(f.realPath(dir), f.Named):
 			f.needsOwnPath(dir, why)
 		default:
 			f.leave(dir, why)
@@ -96,7 +107,7 @@ func (f *finder) followBinary(file string) {
 	}
 	for _, library := range libraries {
 		for _, dir := range slices.Concat(dirs, f.paths("LD_LIBRARY_PATH")) {
-			if _, listed := f.Files.List(dir).Find(library); listed {
+			if _, listed := f.list(dir).Find(library); listed {
 				f.followBinary(filepath.Join(dir, library))
 				break
 			}
@@ -106,6 +117,24 @@ func (f *finder) followBinary(file string) {
 
 // linkage returns the absolute directories that a binary names, and the names of its libraries.
 func (f *finder) linkage(file string) (dirs, libraries []string) {
+	searched, needed := f.linkageOf(file)
+	dirs = slices.Clone(searched)
+	for _, library := range needed {
+		dirs, libraries = append(dirs, filepath.Dir(library)), append(libraries, filepath.Base(library))
+	}
+	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return !filepath.IsAbs(dir) })
+	for i := range dirs {
+		dirs[i] = filepath.Clean(dirs[i])
+	}
+	return dirs, libraries
+}
+
+// linkageOf returns those as the binary has them.
+func (f *finder) linkageOf(file string) (searched, needed []string) {
+	if saved, frozen := f.Layout.Frozen(file); frozen {
+		binary := cmp.Or(saved.Binary, new(outline.Binary))
+		return binary.Searched, binary.Needed
+	}
 	if info, err := os.Stat(file); err != nil || info.Mode()&0o111 == 0 && !strings.Contains(filepath.Base(file), ".so") {
 		return nil, nil
 	}
@@ -115,13 +144,5 @@ func (f *finder) linkage(file string) (dirs, libraries []string) {
 	}
 	defer content.Close()
 	plan := loader.PlanFor(content)
-	dirs = plan.Searched
-	for _, library := range plan.Needed {
-		dirs, libraries = append(dirs, filepath.Dir(library)), append(libraries, filepath.Base(library))
-	}
-	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return !filepath.IsAbs(dir) })
-	for i := range dirs {
-		dirs[i] = filepath.Clean(dirs[i])
-	}
-	return dirs, libraries
+	return plan.Searched, plan.Needed
 }

@@ -22,9 +22,9 @@ func (f Found) CheckExclusions() error {
 	}
 	byPrefix := f.spec.Relocation().Trees
 	for _, dir := range f.spec.Excluded {
-		name := filepath.Join(realPath(filepath.Dir(dir)), filepath.Base(dir)) // which may be a symlink
+		name := filepath.Join(f.realPath(filepath.Dir(dir)), filepath.Base(dir)) // which may be a symlink
 		for _, other := range cached {
-			if resolved := realPath(other); job.Within(name, resolved) || job.Within(resolved, name) {
+			if resolved := f.realPath(other); job.Within(name, resolved) || job.Within(resolved, name) {
 				return fmt.Errorf("--exclude: %q cannot stay uncached, since %q is cached whole; %s", dir, other, insteadOfExcluding)
 			}
 		}

@@ -2,7 +2,6 @@ package software
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -79,7 +78,7 @@ func (f *finder) noteWhatIsLeft() {
 	}
 	f.Left = slices.DeleteFunc(f.Left, func(n Note) bool { return f.isInPlace(n.Dir) })
 	for _, n := range f.Left {
-		if !job.Within(realPath(n.Dir), f.WorkDir) || f.isEnvironment(filepath.Dir(n.Dir)) {
+		if !job.Within(f.realPath(n.Dir), f.WorkDir) || f.isEnvironment(filepath.Dir(n.Dir)) {
 			f.LeftOutside = job.Outermost(append(f.LeftOutside, n.Dir))
 		}
 	}
@@ -88,7 +87,7 @@ func (f *finder) noteWhatIsLeft() {
 
 // holdsOnlySelf reports whether dir has nothing but treecache, which each node gets a copy of.
 func (f *finder) holdsOnlySelf(dir string) bool {
-	return realPath(dir) == filepath.Dir(f.Self) && f.serves(dir) && len(f.Files.List(dir)) == 1
+	return f.realPath(dir) == filepath.Dir(f.Self) && f.serves(dir) && len(f.list(dir)) == 1
 }
 
 // isRelative reports whether PYTHONPATH leads to dir on storage, by way of the working directory.
@@ -100,7 +99,7 @@ func (f *finder) isRelative(dir string) bool {
 
 func (f *finder) noteRelocated(why string, dirs ...string) {
 	for _, dir := range dirs {
-		f.Relocated = append(f.Relocated, Note{realPath(dir), why})
+		f.Relocated = append(f.Relocated, Note{f.realPath(dir), why})
 	}
 }
 
@@ -124,11 +123,11 @@ func (f *finder) cover(dirs []string) (cover []string) {
 	var ceilings []string
 	groups := map[string][]string{}
 	for _, dir := range dirs {
-		if dir = f.installationOf(dir); job.Within(realPath(dir), f.WorkDir) && f.serves(f.WorkDir) && f.WorkDir != "/" && !job.WithinAny(f.WorkDir, f.Named) && !f.isEnvironment(dir) {
+		if dir = f.installationOf(dir); job.Within(f.realPath(dir), f.WorkDir) && f.serves(f.WorkDir) && f.WorkDir != "/" && !job.WithinAny(f.WorkDir, f.Named) && !f.isEnvironment(dir) {
 			cover = append(cover, f.WorkDir)
 			continue
 		}
-		ceiling := realPath(dir)
+		ceiling := f.realPath(dir)
 		for up := filepath.Dir(ceiling); !f.IsMountPoint(ceiling) && f.Shared(up) && !job.Holds(up, written...); up = filepath.Dir(up) {
 			ceiling = up
 		}
@@ -141,16 +140,16 @@ func (f *finder) cover(dirs []string) (cover []string) {
 		case len(group) <= mostApart:
 			cover = append(cover, group...)
 		default:
-			common := realPath(group[0])
-			for slices.ContainsFunc(group, func(dir string) bool { return !job.Within(realPath(dir), common) }) {
+			common := f.realPath(group[0])
+			for slices.ContainsFunc(group, func(dir string) bool { return !job.Within(f.realPath(dir), common) }) {
 				common = filepath.Dir(common)
 			}
 			cover = append(cover, common)
 		}
 	}
 	// What lies in the working directory is treated differently when it is named for itself.
-	outside := job.Outermost(slices.DeleteFunc(slices.Clone(cover), func(dir string) bool { return job.Within(f.WorkDir, realPath(dir)) }))
-	cover = slices.Concat(job.Outermost(slices.DeleteFunc(cover, func(dir string) bool { return !job.Within(f.WorkDir, realPath(dir)) })), outside)
+	outside := job.Outermost(slices.DeleteFunc(slices.Clone(cover), func(dir string) bool { return job.Within(f.WorkDir, f.realPath(dir)) }))
+	cover = slices.Concat(job.Outermost(slices.DeleteFunc(cover, func(dir string) bool { return !job.Within(f.WorkDir, f.realPath(dir)) })), outside)
 	return slices.DeleteFunc(cover, func(dir string) bool { return slices.Contains(f.Named, dir) })
 }
 
@@ -165,7 +164,7 @@ func (f *finder) installationOf(dir string) string {
 			return top
 		}
 	}
-	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+	if mode, exists := f.Layout.Mode(dir); exists && !mode.IsDir() {
 		return filepath.Dir(dir)
 	}
 	return dir

@@ -27,11 +27,11 @@ func (found Found) Lookups(byMPI bool, mountOf func(path string) (point string, 
 	f := found.finder
 	l := Lookups{Command: slices.Clone(f.typed.Command)}
 	var points []string
-	written := slices.DeleteFunc(f.mayBeWritten(nil), func(dir string) bool { return realPath(dir) == f.WorkDir }) // which will be cached too
+	written := slices.DeleteFunc(f.mayBeWritten(nil), func(dir string) bool { return f.realPath(dir) == f.WorkDir }) // which will be cached too
 	for _, dir := range f.spec.InPlace {
 		l.Paths = append(l.Paths, Note{dir, "the directories above what is cached in place"})
 		point, shared := mountOf(dir)
-		holds := func(path string) bool { return job.Within(job.ResolvedAsFarAsItExists(path), point) }
+		holds := func(path string) bool { return job.Within(f.Layout.Resolve(path), point) }
 		if shared && point != dir && !slices.Contains(points, point) && !slices.ContainsFunc(slices.Concat(written, f.spec.Excluded), holds) {
 			points, l.Flags = append(points, point), append(l.Flags, "--in-place", point)
 		}
@@ -49,7 +49,7 @@ func (found Found) Lookups(byMPI bool, mountOf func(path string) (point string, 
 
 // lookUp adds a path, and reports true, if it leads to uncached storage.
 func (f *finder) lookUp(l *Lookups, path, what string) bool {
-	path = job.ResolvedAsFarAsItExists(path)
+	path = f.Layout.Resolve(path)
 	uncached := filepath.IsAbs(path) && f.Shared(path) && !job.WithinAny(path, f.spec.InPlace) // one with the prefix's mark is not absolute
 	if uncached {
 		l.Paths = append(l.Paths, Note{path, what})
@@ -70,7 +70,7 @@ func (f *finder) lookUpCode(l *Lookups) {
 		missed := false
 		for _, dir := range f.paths("PATH") {
 			file, marked := filepath.Join(dir, f.Command[at]), f.isMarkedEntry("PATH", dir)
-			if (plainFiles{}).CanRun(file) {
+			if f.Layout.CanRun(file) {
 				if missed && marked {
 					l.Command[at] = job.PrefixMark + file
 				} else if missed {
@@ -97,7 +97,7 @@ func (f *finder) lookUpPython(l *Lookups, points []string) {
 		if seenTo {
 			counted = new(Lookups)
 		}
-		if f.lookUp(counted, path, what) && !willBe && !job.WithinAny(realPath(path), points) {
+		if f.lookUp(counted, path, what) && !willBe && !job.WithinAny(f.realPath(path), points) {
 			l.Settings = append(l.Settings, variable+"="+job.PrefixMark+path)
 		}
 	}
@@ -114,7 +114,7 @@ func (f *finder) lookUpPython(l *Lookups, points []string) {
 func (f *finder) lookUpOpenMPI(l *Lookups, byMPI bool) {
 	home := f.typedSetting("HOME")
 	if home != "" && slices.ContainsFunc(f.paths("PATH"), func(dir string) bool {
-		return (byMPI || f.serves(dir)) && slices.ContainsFunc(mpiDaemons, func(name string) bool { return plainFiles{}.CanRun(dir + "/" + name) })
+		return (byMPI || f.serves(dir)) && slices.ContainsFunc(mpiDaemons, func(name string) bool { return f.Layout.CanRun(dir + "/" + name) })
 	}) && f.lookUp(l, home+"/.openmpi", "~/.openmpi") {
 		f.lookUp(l, home+"/.pmix", "~/.pmix")
 		l.Settings = append(l.Settings, "HOME="+job.PrefixMark+home)

@@ -62,7 +62,7 @@ func (f *finder) isOnlyMarked(t job.Tree) bool {
 		}
 	}
 	overlaps := func(path string) bool {
-		path = job.ResolvedAsFarAsItExists(path)
+		path = f.Layout.Resolve(path)
 		return job.Within(path, t.Real) || job.Within(t.Real, path)
 	}
 	return slices.ContainsFunc(marked, overlaps) && !f.holdsCode(t, f.unmarkedCode())

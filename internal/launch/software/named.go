@@ -30,7 +30,7 @@ func (f *finder) classifyNamed() {
 
 // addTree records a named directory, or a part of one, in place of any earlier record of it.
 func (f *finder) addTree(dir string, kind job.Kind) {
-	resolved := realPath(dir)
+	resolved := f.realPath(dir)
 	for i, t := range f.spec.Trees {
 		if t.Real == resolved {
 			f.spec.Trees[i].Kind = kind
@@ -104,7 +104,7 @@ func (f *finder) whyInPlace(t job.Tree) string {
 func (f *finder) holdsCode(t job.Tree, paths []string) bool {
 	leadsThere := func(path string) bool {
 		holds, _ := timed.Call(memory.Patience(f.spec), func() (bool, error) { // the job may have no need of a path that is stalled
-			return job.Within(path, t.Real) || job.Within(realPath(filepath.Dir(path)), t.Real) || job.Within(realPath(path), t.Real), nil
+			return job.Within(path, t.Real) || job.Within(f.realPath(filepath.Dir(path)), t.Real) || job.Within(f.realPath(path), t.Real), nil
 		})
 		return holds
 	}
@@ -123,7 +123,7 @@ func (f *finder) isGiven(t job.Tree) bool {
 
 // examineNamed looks for a tree's own path in its installations and binaries.
 func (f *finder) examineNamed(t job.Tree) {
-	dirs := slices.DeleteFunc(f.paths(job.SearchPaths...), func(dir string) bool { return !job.Within(realPath(dir), t.Real) })
+	dirs := slices.DeleteFunc(f.paths(job.SearchPaths...), func(dir string) bool { return !job.Within(f.realPath(dir), t.Real) })
 	for _, sub := range f.subdirectories(t.Real) {
 		if isCodeDir(sub) {
 			dirs = append(dirs, sub)
@@ -149,7 +149,7 @@ func (s Search) hasOwnPath(top string) bool { return s.has(top, "lib/R", "lib/ju
 // needsOwnPath deals with a named directory that ranks will reach by its own path, whatever gains the prefix.
 // The whole of its tree goes in place and never gains the prefix, or a library could be loaded twice.
 func (f *finder) needsOwnPath(dir, why string) {
-	dir = realPath(dir)
+	dir = f.realPath(dir)
 	if tree, ok := job.TreeOf(dir, f.spec.Trees); ok && !job.Within(f.WorkDir, tree.Real) {
 		dir = tree.Real
 	}
@@ -159,21 +159,25 @@ func (f *finder) needsOwnPath(dir, why string) {
 	f.place(dir, why)
 }
 
-// place serves a real directory in place. Output must stay on storage's own mount,
-// so one that holds the working directory gives only parts.
-func (f *finder) place(dir, why string) {
-	working := job.Within(f.WorkDir, dir)
+// place serves a real directory in place, and reports whether that is all of it. Output must stay
+// on storage's own mount, so one that holds the working directory gives only parts.
+func (f *finder) place(dir, why string) (whole bool) {
 	switch {
 	case job.WithinAny(dir, f.spec.InPlace):
-	case working:
+	case job.Within(f.WorkDir, dir):
 		for _, sub := range f.subdirectories(dir) {
 			if isCodeDir(sub) || f.has(sub, "__init__.py") {
 				f.place(sub, why)
 			}
 		}
+		if !slices.ContainsFunc(f.Partial, func(n Note) bool { return n.Dir == dir }) {
+			f.Partial = append(f.Partial, Note{dir, why})
+		}
+		return false
 	default:
 		f.placeWhole(dir, why)
 	}
+	return true
 }
 
 func (f *finder) placeWhole(dir, why string) {

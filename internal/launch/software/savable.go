@@ -11,7 +11,7 @@ import (
 func (f Found) Savable(wanted func(dir string) bool) (dirs []string) {
 	for _, e := range f.spec.Environments {
 		for _, dir := range e.Dirs {
-			if wanted(dir) && dir == realPath(dir) && !f.spec.Saved(dir) && f.isEnvironment(dir) && !f.holdsOwnWork(dir) {
+			if wanted(dir) && dir == f.realPath(dir) && !f.spec.Saved(dir) && f.isEnvironment(dir) && !f.holdsOwnWork(dir) {
 				dirs = append(dirs, dir)
 			}
 		}
@@ -22,12 +22,12 @@ func (f Found) Savable(wanted func(dir string) bool) (dirs []string) {
 // SavableInput returns the real paths of the live directories that are named as input and wanted. It leaves
 // out any that holds the job's software, script or working directory, or that seems to be under development.
 func (f Found) SavableInput(wanted func(dir string) bool) (dirs []string) {
-	own := slices.Concat(f.spec.Software, f.spec.Snapshots, []string{realPath(f.WorkDir)})
+	own := slices.Concat(f.spec.Software, f.spec.Snapshots, []string{f.realPath(f.WorkDir)})
 	if script := job.Script(f.Command); script != "" {
-		own = append(own, realPath(job.Absolute(f.WorkDir, script)))
+		own = append(own, f.realPath(job.Absolute(f.WorkDir, script)))
 	}
 	for _, dir := range slices.Concat(f.spec.Paths, f.spec.Preloads) {
-		if dir = realPath(dir); wanted(dir) && !f.spec.Saved(dir) && !job.Holds(dir, own...) && !f.has(dir, ".git", "src") && !f.isEnvironment(dir) {
+		if dir = f.realPath(dir); wanted(dir) && !f.spec.Saved(dir) && !job.Holds(dir, own...) && !f.has(dir, ".git", "src") && !f.isEnvironment(dir) {
 			dirs = append(dirs, dir)
 		}
 	}
@@ -41,7 +41,7 @@ func (f Found) holdsOwnWork(env string) bool {
 	}
 	return f.has(env, ".git", "src") || // where pip keeps editable checkouts
 		slices.ContainsFunc(own, func(path string) bool {
-			path = realPath(path)
+			path = f.realPath(path)
 			return path != env && job.Within(path, env) && !job.WithinAny(path, []string{env + "/bin", env + "/lib"})
 		})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnEnvironmentThatHoldsTheUsersOwnWorkIsNotSavable(t *testing.T) {
-	env := realPath(t.TempDir())
+	env := job.ResolvedAsFarAsItExists(t.TempDir())
 	savable := func(search Search, spec job.Spec) bool {
 		spec.Environments = []job.Environment{{Dirs: []string{env}}}
 		return Found{Search: search, spec: &spec}.Savable(func(string) bool { return true }) != nil
@@ -28,7 +28,7 @@ func TestAnEnvironmentThatHoldsTheUsersOwnWorkIsNotSavable(t *testing.T) {
 }
 
 func TestInputThatHoldsTheUsersOwnWorkIsNotSavable(t *testing.T) {
-	data := realPath(t.TempDir())
+	data := job.ResolvedAsFarAsItExists(t.TempDir())
 	savable := func(search Search, spec job.Spec) bool {
 		spec.Paths = []string{data}
 		return Found{Search: search, spec: &spec}.SavableInput(func(string) bool { return true }) != nil

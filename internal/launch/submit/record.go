@@ -1,6 +1,11 @@
 package submit
 
-import "slices"
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/outline"
+)
 
 // A Record says what was frozen for a job.
 type Record struct {
@@ -8,10 +13,12 @@ type Record struct {
 	Environment, Code []string
 	// Live are the paths in those that were left out.
 	Live []string
-	// Editables are the environment's, as software.Editables gives them.
-	Editables map[string]bool
+	// Linked is the code elsewhere that their symlinks lead to. Its snapshots are in Versions.
+	Linked []job.Linked
 	// Versions has the snapshot of each directory.
 	Versions map[string]string
+	// Outline is what a launch is planned from. See Outlined.
+	Outline outline.Packed
 }
 
 // Dirs returns all directories that are frozen.

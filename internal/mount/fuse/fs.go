@@ -114,11 +114,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		found = child.Entry()
 	}
 	if found.IsSymlink() && (found.Shared || !path.IsAbs(found.Target)) {
-		var source bool
-		if source, err = fs.leadsToSource(w, path.Join(dir.Path(), name)); source {
-			child = onStorage(dir.Path(), child)
-		}
-		if err == nil {
+		if child, err = fs.redirected(w, dir.Path(), name, child); err == nil {
 			plain, err = fs.withoutLateClimb(w, dir.Path(), child)
 		}
 	}

@@ -101,6 +101,34 @@ func (fs *fileSystem) withoutLateClimb(ctx context.Context, dir string, link vie
 	return retargeted{link, strings.Repeat("../", strings.Count(dir, "/")) + ".." + strings.TrimSuffix(reached, "/") + to[end:], false}, nil
 }
 
+// redirected returns a symlink in dir as all callers must see it, given what it leads to.
+func (fs *fileSystem) redirected(ctx context.Context, dir, name string, link view.Node) (view.Node, error) {
+	if frozen, err := fs.frozenLink(ctx, path.Join(dir, name), link); frozen != nil || err != nil {
+		return frozen, err
+	}
+	source, err := fs.leadsToSource(ctx, path.Join(dir, name))
+	if source {
+		link = onStorage(dir, link)
+	}
+	return link, err
+}
+
+// frozenLink returns a frozen symlink as it must be if it leads to a frozen file whose ordinary path is live, or else nil.
+// It then leads to the prefix, whichever way the caller has come.
+func (fs *fileSystem) frozenLink(ctx context.Context, link string, node view.Node) (view.Node, error) {
+	if fs.IsFrozen == nil || !job.WithinAny(link, fs.InPlace) || !fs.IsFrozen(link) {
+		return nil, nil
+	}
+	at, err := view.RealPath(ctx, fs.inodes.get(fuse.FUSE_ROOT_ID).node, link)
+	switch {
+	case err != nil && !item.IsRefusal(err):
+		return nil, err
+	case err != nil || !fs.IsFrozen(at) || job.WithinAny(at, fs.InPlace):
+		return nil, nil
+	}
+	return retargeted{node, job.SitePrefix + at, false}, nil // which target takes for this mount
+}
+
 // leadsToSource reports whether a symlink among an environment's packages leads to code that the user can change, and has not
 // asked to have cached. Under the prefix that would be frozen, with all that it finds from __file__.
 func (fs *fileSystem) leadsToSource(ctx context.Context, link string) (bool, error) {
@@ -109,6 +137,9 @@ func (fs *fileSystem) leadsToSource(ctx context.Context, link string) (bool, err
 	}
 	reached, at, err := view.Approach(ctx, fs.inodes.get(fuse.FUSE_ROOT_ID).node, link)
 	e := reached.Entry()
+	if err == nil && fs.IsFrozen != nil && fs.IsFrozen(at) {
+		return false, nil
+	}
 	source := !job.WithinAny(at, fs.Named) && (e.UID == user || e.Mode&0o022 != 0 || e.Granted&unix.W_OK != 0)
 	switch {
 	case err == nil:

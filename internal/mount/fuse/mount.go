@@ -37,6 +37,8 @@ type Options struct {
 	Unlocked func(ctx context.Context, file string) error
 	// Environments are the directories of the job's environments, and Named all that the job has or was told to cache.
 	Environments, Named []string
+	// IsFrozen reports whether a real path is as it was when the job was submitted. It is nil if nothing is.
+	IsFrozen func(path string) bool
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
 	// Clock leaves suspensions out of that. It may be nil.

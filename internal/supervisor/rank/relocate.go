@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -237,11 +238,32 @@ func (m *relocator) spelledOut(word string) string {
 	return whole
 }
 
-// setting relocates NAME=value, if it sets a search path.
+// listEntry matches each path in a list or a URL, and preloadEntry each in job.PreloadVariable.
+var listEntry, preloadEntry = regexp.MustCompile(`(^|[:,;]|file://)(/[^/:,;][^:,;]*)`), regexp.MustCompile(`(^|[: ])(/[^: ]*)`)
+
+// entries relocates each path in a variable's value that leads into one of m.Saved, and each library that is to be preloaded.
+func (m *relocator) entries(name, value string) string {
+	entry := listEntry
+	if name == job.PreloadVariable {
+		entry = preloadEntry
+	}
+	return entry.ReplaceAllStringFunc(value, func(match string) string {
+		parts := entry.FindStringSubmatch(match)
+		if name == job.PreloadVariable && !job.WithinAny(filepath.Clean(parts[2]), m.Saved) {
+			return parts[1] + m.code(parts[2])
+		}
+		return parts[1] + m.saved(parts[2])
+	})
+}
+
+// setting relocates NAME=value.
 func (m *relocator) setting(setting string) string {
 	name, value, ok := strings.Cut(setting, "=")
-	if !ok || !slices.Contains(job.SearchPaths, name) {
+	switch {
+	case !ok || name == "PWD":
 		return m.saved(setting)
+	case !slices.Contains(job.SearchPaths, name):
+		return name + "=" + m.entries(name, strings.TrimPrefix(m.saved(setting), name+"="))
 	}
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {

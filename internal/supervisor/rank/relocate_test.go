@@ -89,6 +89,8 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{saved, "PYTHONPATH=src:../tool", "./solve", "PYTHONPATH=%@/work/src:../tool %@/work/solve"},
 		{saved, "A=./bin", "./solve ./train.py ../work/bin", "A=./bin %@/work/solve ./train.py ../work/bin"},
 		{input, "A=../tool", "./solve ../tool/ --in=./../tool/bin/. ../tool/new ../env tool", "A=%@/tool ./solve %@/tool/ --in=%@/tool/bin/. ../tool/new ../env tool"},
+		{input, "A=@/tool:@/tool/b B=:@/x,@/tool C=file://@/tool/c D=http:/@/tool", "./solve", "A=%@/tool:%@/tool/b B=:@/x,%@/tool C=file://%@/tool/c D=http:/@/tool ./solve"},
+		{named, "LD_PRELOAD=libm.so:@/work/solve:@/tool/bin/solver", "./solve", "LD_PRELOAD=libm.so:%@/work/solve:%@/tool/bin/solver %@/work/solve"},
 		{named, "CONF=", "./solve train.py", "CONF= %@/work/solve train.py"},
 		{named, "HOME=@/tool", "./solve", "HOME=@/tool PYTHONUSERBASE=%@/tool/.local %@/work/solve"},
 	} {

@@ -1,0 +1,80 @@
+package main
+
+// This file gives a launch what `treecache submit` has frozen for its job.
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/outline"
+	"kestrel.example/treecache/internal/launch/submit"
+	"kestrel.example/treecache/internal/sys/symlinks"
+)
+
+// mayBeFrozen reports false if this job is known to have no snapshot in which a program could be found.
+func mayBeFrozen(ctx context.Context) bool {
+	record, err := submit.Find(ctx, time.Minute)
+	return err != nil || len(record.Dirs()) > 0
+}
+
+// serveFrozen adds the job's record to the flags.
+func (f *jobFlags) serveFrozen(ctx context.Context) error {
+	r := f.frozen
+	dirs := r.Dirs()
+	if len(dirs) == 0 {
+		return nil
+	}
+	o, err := r.Outlined(ctx)
+	if err != nil {
+		return fmt.Errorf("read what was frozen for this job: %w", err)
+	}
+	for _, dir := range dirs {
+		f.Snapshots = append(f.Snapshots, r.Versions[dir])
+	}
+	f.FrozenEnvironment, f.FrozenCode, f.Unfrozen, f.FrozenLinks = r.Environment, r.Code, slices.Clone(r.Live), o.Links
+	f.Software = append(f.Software, r.Code...)
+	f.layout = outline.Layout{Outline: o, Dirs: dirs}
+	for _, linked := range r.Linked {
+		linked.File = r.Versions[linked.Dir]
+		f.Linked, f.Pins, f.layout.Dirs = append(f.Linked, linked), append(f.Pins, linked.File), append(f.layout.Dirs, linked.Whole...)
+	}
+	for _, input := range slices.Concat(f.Paths, f.Preloads) {
+		if err := f.leaveLive(job.Fill([]string{input}, "")[0]); err != nil {
+			return err
+		}
+	}
+	f.Unfrozen = job.Outermost(f.Unfrozen)
+	f.Pins, f.layout.Live = append(f.Pins, f.Unfrozen...), f.Unfrozen
+	return nil
+}
+
+// leaveLive takes input out of what is frozen, with each symlink on the way to it.
+func (f *jobFlags) leaveLive(input string) (err error) {
+	end := submit.RealPath(input)
+	if slices.Contains(f.frozen.Dirs(), end) {
+		return fmt.Errorf("%q is named as input, which is never frozen, and was frozen as software; name only the directory of input inside it", end)
+	}
+	way := []string{end}
+	whole, _ := filepath.Abs(input) // the job's plan says if there is no working directory
+	whole, _ = job.CutSitePrefix(whole)
+	symlinks.Resolve(whole, func(step string) string {
+		target, _ := os.Readlink(step) // most are no symlinks
+		if was, recorded := f.FrozenLinks[step]; recorded && was != target {
+			err = fmt.Errorf("the way to the input %q has the symlink %q, which was frozen and has since been changed; name the input as %q", input, step, end)
+		} else if target != "" {
+			way = append(way, step)
+		}
+		return target
+	})
+	for _, path := range way {
+		if job.WithinAny(path, f.layout.Dirs) && !slices.Contains(f.frozen.Dirs(), path) {
+			f.Unfrozen = append(f.Unfrozen, path)
+		}
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package outline
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// A Library is a frozen file that a frozen binary loads by its ordinary path, as by an RPATH.
+// Unless that path is served in place, the binary gets the live file.
+type Library struct {
+	// Path is as the loader opens it, and By is the binary.
+	Path, By string
+	Version  Version
+}
+
+// A Version tells one build of a library from another. An installer that only links to the file again changes neither part.
+type Version struct {
+	Size     int64
+	Modified item.Timestamp
+}
+
+// HasChanged reports whether the ordinary path now leads to another file than was frozen, or to none.
+func (l Library) HasChanged() bool {
+	info, err := os.Stat(l.Path)
+	return err != nil || l.Version != Version{info.Size(), item.TimestampOf(info.ModTime())}
+}
+
+var origin = strings.NewReplacer("${ORIGIN}", "$ORIGIN")
+
+// libraries returns the Outline's.
+func (s *Survey) libraries() (found []Library) {
+	seen, resolved := map[string]bool{}, map[string]string{}
+	// find looks only among frozen files, since a binary may name a hundred directories.
+	find := func(dir, name string) File {
+		if _, known := resolved[dir]; !known {
+			resolved[dir], _ = s.follow(dir)
+		}
+		if f, _ := s.all.at(filepath.Join(resolved[dir], name)); f.Path == "" {
+			return f
+		}
+		end, _ := s.follow(filepath.Join(resolved[dir], name))
+		f, _ := s.all.at(end)
+		return f
+	}
+	// load follows the binary at path. One that was loaded by its ordinary path finds its neighbours by theirs.
+	var load func(path string, b *Binary, ordinary bool)
+	load = func(path string, b *Binary, ordinary bool) {
+		for _, name := range b.Needed {
+			searched := b.Searched
+			if strings.Contains(name, "/") {
+				searched, name = []string{filepath.Dir(name)}, filepath.Base(name)
+			}
+			for _, dir := range searched {
+				dir, relative := strings.CutPrefix(origin.Replace(dir), "$ORIGIN")
+				if relative {
+					dir = filepath.Dir(path) + dir
+				} else if !filepath.IsAbs(dir) {
+					continue
+				}
+				f, file := find(dir, name), dir+"/"+name
+				if f.Binary == nil {
+					continue
+				}
+				if (ordinary || !relative) && !seen[f.Path] {
+					s.noteWay(file)
+					seen[f.Path], found = true, append(found, Library{file, path, f.Binary.version})
+					load(file, f.Binary, true)
+				}
+				break
+			}
+		}
+	}
+	for _, f := range s.all.Files {
+		if f.Binary != nil && !s.Brief {
+			load(f.Path, f.Binary, false)
+		}
+	}
+	return found
+}

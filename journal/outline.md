@@ -1,0 +1,38 @@
+# What is a frozen job planned from?
+
+## The problem
+
+A launch read the live environment to plan a frozen one, so an install, a new venv or a moved link changed what a waiting job ran. And frozen files lead back to their live twins: by symlinks, RPATHs, `.pth` lines and import hooks.
+Independent testers (models) showed 17 such bugs, nearly all with exit 0.
+
+## Where the launch looks
+
+Only the last row was built.
+
+| option | trouble |
+|---|---|
+| record each finding, as was done for editable installs | The job's command is not known at the submission, and each new question needs a new field. |
+| open the snapshots at the launch | The planner's fetches count against a whole file, so every chunk would have two left, and each step would read the manifest again. |
+| a whole manifest in the record | Each submission reads all records. |
+| **an outline in the record** | **Kept.** |
+
+The outline has every name of the user's code. Of an environment it has the directories, the programs, and the names in `bin`, `lib` and `site-packages`. It keeps `#!` lines, `.pth` files, `pyvenv.cfg`, symlinks and ELF headers.
+It is made from the snapshots, so it cannot disagree with them. For an older record the launch makes it, but without hooks, RPATHs or links that have since moved.
+
+## Symlinks
+
+A snapshot for each target's directory would be thousands for uv, and one of their common directory would take all of uv's cache. So a snapshot of that directory has only the targets, and is laid over the live one.
+A directory is saved only if it has code near its top, since links to data and output are common. In place, a link to such code leads to the prefix.
+
+## RPATHs
+
+The first plan was to refuse each job that has one and only the prefix. But a Python from pyenv or Spack finds its own `libpython` that way, so the README's first job would be refused to many users with two groups.
+`LD_LIBRARY_PATH` loses to `DT_RPATH`, and would give these libraries to every other program. So the outline lists the libraries that are loaded by such a path, with all that they load in turn.
+While their sizes and times are the frozen ones, the job runs. This is the one place where a live file of a frozen tree decides anything, and it can only fail the job. They are checked before each command, and again after it.
+A library that is opened by `dlopen` through an RPATH is not listed.
+
+## Commands
+
+With frozen code and a working directory on storage, a command passes if it is an interpreter with a script, a script whose `#!` line names no shell, or a compiled program.
+Wrappers are compiled programs too, so each argument that names a program is checked as a command. `make` and its like show nothing on their lines, and so still need a list.
+The price is that a plain argument which is a program's name, as in `fit --env conda`, is refused. `--env=conda` is not.
