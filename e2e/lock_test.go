@@ -32,6 +32,36 @@ func TestAReaderGetsNoLockOnAFileThatAWriterHasLeftUnfinished(t *testing.T) {
 	assert.NoError(t, lock(1, "done"), "the first answer holds for the whole job")
 }
 
+// SQLite locks ranges with fcntl, and a lock file is mostly empty.
+func TestAReaderMeetsAWritersLockOnARangeOrAnEmptyFile(t *testing.T) {
+	t.Parallel()
+	dir := filesNamed(t, "database", "idle", "linked later")
+	shell(t, dir, "touch held.lock free.lock")
+	writer, err := os.OpenFile(dir+"/database", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	lockRange := func(fd, call int, kind int16) error {
+		return unix.FcntlFlock(uintptr(fd), call, &unix.Flock_t{Type: kind, Start: 1 << 30, Len: 512})
+	}
+	require.NoError(t, lockRange(int(writer.Fd()), unix.F_OFD_SETLK, unix.F_WRLCK))
+	require.NoError(t, lockRange(openFD(t, dir+"/idle"), unix.F_OFD_SETLK, unix.F_RDLCK))
+	require.NoError(t, unix.Flock(openFD(t, dir+"/held.lock"), unix.LOCK_EX))
+	c := startCluster(t, 2, "--path", dir)
+	cached := func(node int, name string) int { return openFD(t, c.prefix(node)+dir+"/"+name) }
+	free, linked := cached(0, "free.lock"), cached(0, "linked later")
+	shell(t, dir, ": >free.lock; ln 'linked later' "+t.TempDir())
+
+	assert.NoError(t, unix.Flock(free, unix.LOCK_SH))
+	assert.NoError(t, lockRange(linked, unix.F_SETLK, unix.F_RDLCK))
+	for node := range 2 {
+		assert.ErrorIs(t, unix.Flock(cached(node, "held.lock"), unix.LOCK_SH), unix.ESTALE)
+		for _, call := range []int{unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_GETLK} {
+			assert.ErrorIs(t, lockRange(cached(node, "database"), call, unix.F_RDLCK), unix.ESTALE)
+			assert.NoError(t, lockRange(cached(node, "idle"), call, unix.F_RDLCK))
+		}
+	}
+}
+
 // The save could not test the lock of such a file, which comes from live storage.
 func TestAReaderGetsNoLockOnALockedFileThatASnapshotLeavesOut(t *testing.T) {
 	p := newGroupTree(t, `mkdir licensed; for f in key licensed/f licensed/done saved; do echo old >$f; done

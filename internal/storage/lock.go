@@ -8,7 +8,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// unlocked returns nil if a reader can now get a shared lock on file, and file is still as at the instant. The snapshot
+// unlocked returns nil if a reader can now get a shared lock on file, and nobody has written it since the instant. The snapshot
 // then has what that reader would read. A writer that holds the lock, as HDF5's does, may have written only half.
 func (c *call) unlocked(path string, file item.Entry) error {
 	h, err := c.open(path, file)
@@ -23,20 +23,26 @@ func (c *call) unlocked(path string, file item.Entry) error {
 	if err := c.testLock(fd, path, unix.ESTALE); err != nil {
 		return err
 	}
+	if file.Size == 0 { // it guards other files, and whoever opens it to lock it may truncate it
+		return nil
+	}
 	st, err := c.settled(h)
-	if err == nil && st.Ctime != file.Ctime {
-		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
+	if err == nil && (st.Mtime != file.Mtime || st.Size != file.Size) { // its bytes are proved by their own reads
+		return changedFile(path, st, false)
 	}
 	return err
 }
 
-// testLock takes a shared lock on fd and lets it go. If a writer has the lock, it returns a refusal with that errno.
+// testLock asks whether fcntl would lock all of fd for reading, and takes a shared flock and lets it go.
+// If a writer has either lock, it returns a refusal with that errno.
 func (c *call) testLock(fd int, path string, locked unix.Errno) error {
 	if err := c.spend(); err != nil {
 		return err
 	}
 	// Any other failure says that this storage has no locks, for a writer either.
-	if errors.Is(unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
+	inTheWay := unix.Flock_t{Type: unix.F_RDLCK}
+	if unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &inTheWay) == nil && inTheWay.Type == unix.F_WRLCK ||
+		errors.Is(unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
 		return refuse(locked, "%q is locked by a process that may be writing it; close it there, and start again", path)
 	}
 	_ = unix.Flock(fd, unix.LOCK_UN) // or else it ends with the descriptor

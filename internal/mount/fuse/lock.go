@@ -9,26 +9,39 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// SetLk answers flock. An exclusive lock could bind only this mount, so it is refused, and shared ones then never conflict.
-// The kernel keeps fcntl's locks itself, and allows no exclusive one on a file that is open only for reading.
+// SetLk answers flock and fcntl. An exclusive lock could bind only this mount, so it is refused, and shared ones then
+// never conflict. So none is kept.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	switch {
-	case in.Lk.Typ == syscall.F_WRLCK:
+	switch in.Lk.Typ {
+	case syscall.F_WRLCK:
 		return fuse.EROFS
-	case in.Lk.Typ == syscall.F_UNLCK, fs.Unlocked == nil:
+	case syscall.F_UNLCK:
 		return fuse.OK
 	}
-	w, n := fs.begin(&in.InHeader)
+	return fs.hasNoWriter(&in.InHeader)
+}
+
+func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return fs.SetLk(cancel, in)
+}
+
+func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
+	return fs.hasNoWriter(&in.InHeader)
+}
+
+// hasNoWriter fails if a writer had the file locked on storage when the job first asked.
+func (fs *fileSystem) hasNoWriter(in *fuse.InHeader) fuse.Status {
+	if fs.Unlocked == nil {
+		return fuse.OK
+	}
+	w, n := fs.begin(in)
 	file, err := n.find(w)
-	if err == nil && file.Entry().Size > 0 {
+	if err == nil && file.Entry().IsFile() {
 		err = n.byAnyName(w, file, func(name *inode, _ view.Node) error { return fs.Unlocked(w, name.Path()) })
 	}
 	if w.Finish(err, item.Entry{}); err != nil {
 		return fs.fail(w, err)
 	}
 	return fuse.OK
-}
-
-func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return fs.SetLk(cancel, in)
 }

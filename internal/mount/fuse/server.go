@@ -74,7 +74,7 @@ func newServer(fd int, st *state, root view.Node, o Options) *server {
 		EnableAcl:                true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
-		ExtraCapabilities:        fuse.CAP_FLOCK_LOCKS,
+		ExtraCapabilities:        fuse.CAP_FLOCK_LOCKS | fuse.CAP_POSIX_LOCKS,
 		// A file system that can stack on others cannot lie under as many.
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		// An error from go-fuse itself would pass the guard by, where a crash has the request tried again.
