@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"kestrel.example/treecache/internal/sys/kernel"
 )
 
 // A Mount is a row of the kernel's table. Options are the file system's own.
@@ -139,10 +139,4 @@ func fstabOptions(point string) string {
 }
 
 // kernelForcesLookups reports whether this is Linux 5.11 or later.
-var kernelForcesLookups = sync.OnceValue(func() bool {
-	var name unix.Utsname
-	var major, minor int
-	_ = unix.Uname(&name) // cannot fail
-	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	return major > 5 || major == 5 && minor >= 11
-})
+var kernelForcesLookups = sync.OnceValue(func() bool { return kernel.IsAtLeast(5, 11) })

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/sys/kernel"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -23,18 +24,29 @@ func (c Thread) AskedPath() string { return c.PathIn(c.Call()) }
 
 // PathIn is AskedPath for a call that c is in.
 func (c Thread) PathIn(call SystemCall) string {
-	return Promptly(func() string { return c.readPathIn(call) })
+	switch first, second := call.Args[0], call.Args[1]; {
+	case slices.Contains(atCalls, call.Number), int32(first) == unix.AT_FDCWD: // which is an address too
+		return c.textAt(second)
+	case call.NamesPath():
+		return c.textAt(first)
+	default:
+		return Promptly(func() string { return cmp.Or(c.awaitTextAt(first), c.awaitTextAt(second)) })
+	}
 }
 
-// readPathIn is pathIn with no bound. It waits while another of c's threads maps memory.
-func (c Thread) readPathIn(call SystemCall) string {
+// textAt returns the C string at an address of c's, or "" if that is hidden or slow to read.
+func (c Thread) textAt(address uint64) string {
+	return Promptly(func() string { return c.awaitTextAt(address) })
+}
+
+// awaitTextAt is textAt with no bound. It waits while another of c's threads maps memory.
+func (c Thread) awaitTextAt(address uint64) string {
 	memory, err := os.Open(c.Path("mem"))
 	if err != nil {
 		return ""
 	}
 	defer memory.Close()
-	// The path comes first, or after a descriptor, which is no address.
-	return cmp.Or(stringAt(memory, int64(call.Args[0])), stringAt(memory, int64(call.Args[1])))
+	return stringAt(memory, int64(address))
 }
 
 // stringAt reads a C string. It touches no page beyond its end, which could be a page of this mount.
@@ -86,10 +98,16 @@ type PathCall struct {
 // PathCall returns the paths of c's present call. It is zero too if /proc hides it.
 func (c Thread) PathCall() PathCall { return c.PathsOf(c.Call()) }
 
-// AwaitPathCall is pathCall for an answer that depends on it, so a path that is slow to read is not taken for a hidden one.
+// AwaitPathCall is pathCall for an answer that depends on it, so neither a thread that waits for a core
+// nor a path that is slow to read is taken for a hidden one.
 func (c Thread) AwaitPathCall(patience time.Duration) (PathCall, error) {
-	call := c.Call()
-	return AwaitPaths(patience, func() PathCall { return c.pathsBy(c.readPathIn, call) })
+	look := c.read
+	if !kernel.IsAtLeast(5, 7) { // where an execve holds a lock that the look needs
+		look = c.file
+	}
+	return AwaitPaths(patience, func() PathCall {
+		return c.pathsBy(c.awaitTextAt, callOnceAsleep(look, max(patience, Patience)))
+	})
 }
 
 // AwaitPaths returns what read does, or fails if that takes too long.
@@ -97,19 +115,19 @@ func AwaitPaths(patience time.Duration, read func() PathCall) (PathCall, error) 
 	if found, ok := timed.CallAwake(max(patience, Patience), read); ok {
 		return found, nil
 	}
-	return PathCall{}, errors.New("the process's memory stayed locked, so the path by which it came to this symlink is not known")
+	return PathCall{}, errors.New("the process could not be inspected in time, so the path by which it came to this symlink is not known")
 }
 
 // PathsOf returns the paths of a call that c is in.
-func (c Thread) PathsOf(call SystemCall) PathCall { return c.pathsBy(c.PathIn, call) }
+func (c Thread) PathsOf(call SystemCall) PathCall { return c.pathsBy(c.textAt, call) }
 
-func (c Thread) pathsBy(pathIn func(SystemCall) string, call SystemCall) PathCall {
+func (c Thread) pathsBy(textAt func(address uint64) string, call SystemCall) PathCall {
 	found, at := PathCall{Number: call.Number}, slices.Contains(atCalls, call.Number)
 	switch {
 	case call.MakesSymlink(): // whose target is only text
-		found.Path = c.absolutePathIn(pathIn, call.Args[1:], call.Number == unix.SYS_SYMLINKAT)
+		found.Path = c.absolutePathIn(textAt, call.Args[1:], call.Number == unix.SYS_SYMLINKAT)
 	case call.NamesPath():
-		found.Path = c.absolutePathIn(pathIn, call.Args[:], at)
+		found.Path = c.absolutePathIn(textAt, call.Args[:], at)
 	}
 	if found.Path == "" {
 		return PathCall{}
@@ -119,16 +137,18 @@ func (c Thread) pathsBy(pathIn func(SystemCall) string, call SystemCall) PathCal
 		if at {
 			rest = rest[1:]
 		}
-		found.NewPath = c.absolutePathIn(pathIn, rest, at)
+		found.NewPath = c.absolutePathIn(textAt, rest, at)
 	}
 	return found
 }
 
 // absolutePathIn returns the path that args begin with, after a directory's descriptor if at is set, or "" if that is hidden.
-func (c Thread) absolutePathIn(pathIn func(SystemCall) string, args []uint64, at bool) string {
-	var call SystemCall
-	copy(call.Args[:], args)
-	name := pathIn(call)
+func (c Thread) absolutePathIn(textAt func(address uint64) string, args []uint64, at bool) string {
+	address := args[0]
+	if at {
+		address = args[1]
+	}
+	name := textAt(address)
 	if name == "" || path.IsAbs(name) {
 		return name
 	}

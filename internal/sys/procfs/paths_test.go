@@ -51,3 +51,37 @@ func TestAPathThatIsSlowToReadIsNotTakenForAHiddenOne(t *testing.T) {
 		time.Sleep(time.Minute) // lets the read end
 	})
 }
+
+// A C program passes AT_FDCWD in 32 bits, which is an address in a heap of over 4 GiB.
+func TestADescriptorIsNeverTakenForAPathsAddress(t *testing.T) {
+	const cwd = uint64(1<<32 + unix.AT_FDCWD)
+	size := uintptr(os.Getpagesize())
+	heap, _, errno := unix.Syscall6(unix.SYS_MMAP, 1<<32-size, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, 0, 0)
+	require.Zero(t, errno)
+	defer func() { _, _, _ = unix.Syscall(unix.SYS_MUNMAP, heap, size, 0) }()
+	c := Thread(os.Getpid())
+	memory, err := os.OpenFile(c.Path("mem"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer memory.Close()
+	for address, text := range map[uint64]string{cwd: "data", uint64(heap): "/asked"} {
+		_, err = memory.WriteAt([]byte(text), int64(address))
+		require.NoError(t, err)
+	}
+	call := SystemCall{Number: unix.SYS_OPENAT, Args: [6]uint64{cwd, uint64(heap)}}
+	assert.Equal(t, "/asked", c.PathIn(call))
+	assert.Equal(t, "/asked", c.PathsOf(call).Path)
+}
+
+func TestAThreadThatIsSlowToFallAsleepIsNotTakenForAHiddenOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asleep := time.Now().Add(20 * time.Second)
+		starved := func(string) string {
+			if time.Now().Before(asleep) {
+				return "running\n"
+			}
+			return "257 0x3 0x4"
+		}
+		assert.Equal(t, UnknownCall, callOnceAsleep(starved, Patience).Number)
+		assert.Equal(t, 257, callOnceAsleep(starved, 25*time.Second).Number)
+	})
+}

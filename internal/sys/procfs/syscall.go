@@ -70,10 +70,12 @@ const (
 func (c Thread) CallNow() SystemCall { return ParseCall(c.file("syscall")) }
 
 // Call returns the call that c is in, once it has gone to sleep.
-func (c Thread) Call() SystemCall {
-	text := c.file("syscall")
+func (c Thread) Call() SystemCall { return callOnceAsleep(c.file, Patience) }
+
+func callOnceAsleep(file func(name string) string, patience time.Duration) SystemCall {
+	text := file("syscall")
 	// A request can get here before its thread has gone to sleep.
-	for start := time.Now(); text == "running\n" && time.Since(start) < Patience; text = c.file("syscall") {
+	for start := time.Now(); text == "running\n" && time.Since(start) < patience; text = file("syscall") {
 		time.Sleep(time.Millisecond)
 	}
 	return ParseCall(text)
