@@ -8,7 +8,7 @@ Blocks beyond it are punched out: empty ones, then copies in transit, then kept 
 
 | question | answer | what was rejected |
 |---|---|---|
-| What does a refused write mean? | What `statfs` then calls free is not ours. It is taken off the room. Under a quota the budget is then half of the room. | A fixed cap at half of the file would not fall as the job writes into the same quota. |
+| What does a refused write mean? | What `statfs` then calls free is not ours. It is taken off the room. Under a quota the budget is then half of the room, but at least a quarter of the quota, since [others write to the disk too](bugs/neighbours-write-empties-cache-under-quota.md). | A fixed cap at half of the file would not fall as the job writes into the same quota. |
 | For how long? | `EDQUOT` for the life of the cache process, `ENOSPC` for a minute. | To forget a quota is to fill it again. But a disk can be full for an instant, as during a failed `fallocate`. |
 | Which copies go? | Only those that have a block. | To shed by bytes alone would drop every copy in RAM, at each look, once copies with no fetch left filled the budget. |
 | How often does it look? | Before a writer of 4 GiB/s could use what is free: every 50 ms to 1 s. | Each second, as before, leaves a small disk's reserve to a writer of 500 MB/s. |

@@ -5,6 +5,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,9 @@ func usageOf(file *os.File) (usage, error) {
 	var fs unix.Statfs_t
 	var stat unix.Stat_t
 	err := errors.Join(unix.Fstat(int(file.Fd()), &stat), unix.Fstatfs(int(file.Fd()), &fs))
+	if fs.Blocks == 0 { // it has no limit, as ramfs has none
+		return usage{own: stat.Blocks * 512, free: math.MaxInt64 / 2}, err
+	}
 	return usage{own: stat.Blocks * 512, free: int64(fs.Bavail) * fs.Bsize}, err
 }
 
@@ -48,24 +52,27 @@ type refusal struct {
 type budget struct {
 	// reserve is what the cache leaves free.
 	reserve int64
-	// withheld is what statfs called free at the last refusal.
-	withheld int64
-	last     refusal
+	// last is the last refusal, and then what the disk showed at it.
+	last refusal
+	then usage
 }
 
-func (b *budget) refuse(r refusal, u usage) { b.last, b.withheld = r, u.free }
+func (b *budget) refuse(r refusal, u usage) { b.last, b.then = r, u }
 
 // allow returns the file's greatest size, and the room that the job's files leave for it and for their own growth.
 // However much those take, the cache may have about a quarter of that room, which the job's input may need.
 func (b *budget) allow(u usage, now time.Time) (size, room int64) {
 	const margin = 256 << 20 // more than the fastest writer takes between two looks
-	if room = u.own + u.free; b.last.quota || now.Sub(b.last.began) < fullFor {
-		room -= b.withheld
+	within := func(room int64) int64 { return max(room-b.reserve, (room-margin)/4, 0) }
+	room = u.own + u.free
+	switch ours := room - b.then.free; { // what was free at a refusal is not
+	case b.last.quota:
+		// The reserve was planned for a larger disk. And what has been written since may be another user's, so a quarter stays.
+		return min(max(ours/2, b.then.own/4), within(room)), ours
+	case now.Sub(b.last.began) < fullFor:
+		room = ours
 	}
-	if b.last.quota { // the reserve was planned for a larger disk
-		return max(room/2, 0), room
-	}
-	return max(room-b.reserve, (room-margin)/4, 0), room
+	return within(room), room
 }
 
 // KeepToBudget fits the cache's file, which may be nil, to the room on its disk until ctx ends. It leaves reserve
@@ -108,7 +115,7 @@ func (s *Store) KeepToBudget(ctx context.Context, file *os.File, reserve int64, 
 			_ = ballast.Close() // it may be nil, or closed
 		}
 		if u.own > 0 && (excess == 0 || len(blocks) > 0) { // so it has something to give
-			wait = max(soonestLook, time.Duration(min(room-u.own, fastestWriter))*latestLook/fastestWriter)
+			wait = max(soonestLook, time.Duration(min(max(room-u.own, 0), fastestWriter))*latestLook/fastestWriter)
 		}
 	}
 }

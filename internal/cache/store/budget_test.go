@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func taken(t *testing.T, f *os.File) int64 {
@@ -46,7 +47,20 @@ func TestTheBudgetFollowsTheRoomOnTheDisk(t *testing.T) {
 	now = now.Add(time.Hour)
 	require.EqualValues(t, 20, allowed(b, 20, 380))
 	require.EqualValues(t, 15, allowed(b, 20, 370), "the job's files count against the quota")
+	require.EqualValues(t, 10, allowed(b, 15, 200), "or they are another user's")
+	require.EqualValues(t, 0, allowed(b, 0, 0), "the disk itself is full")
 	require.EqualValues(t, 20, allowed(b, 10, 390))
+}
+
+func TestAFileSystemWithNoSizeIsNotFull(t *testing.T) {
+	fd, err := unix.MemfdCreate("cache", unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	file := os.NewFile(uintptr(fd), "cache")
+	defer file.Close()
+	u, err := usageOf(file)
+	require.NoError(t, err)
+	size, _ := (&budget{reserve: MinSize}).allow(u, time.Now())
+	require.Greater(t, size, int64(1<<40))
 }
 
 // A quotaFile refuses writes that would take it beyond a limit which statfs does not show.
