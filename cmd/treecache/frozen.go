@@ -3,7 +3,6 @@ package main
 // This file gives a launch what `treecache submit` has frozen for its job.
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/launch/submit"
-	"kestrel.example/treecache/internal/launch/twin"
 	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
@@ -22,19 +20,6 @@ import (
 func mayBeFrozen(ctx context.Context) bool {
 	record, err := submit.Find(ctx, time.Minute)
 	return err != nil || len(record.Dirs()) > 0
-}
-
-// watching calls run, and fails if this machine has meanwhile read frozen code from live storage, where it has changed.
-func (f *jobFlags) watching(run func() error) error {
-	spec := &job.Spec{FrozenEnvironment: f.FrozenEnvironment, FrozenCode: f.FrozenCode, Unfrozen: f.Unfrozen, SavedDirs: f.frozen.Dirs(), InPlace: f.found.AllInPlace()}
-	for _, dir := range spec.SavedDirs {
-		spec.Snapshots = append(spec.Snapshots, f.frozen.Versions[dir])
-	}
-	watch, err := twin.Start(spec, func() {})
-	if err != nil {
-		return err
-	}
-	return cmp.Or(run(), watch.Check(true))
 }
 
 // serveFrozen adds the job's record to the flags.

@@ -86,7 +86,7 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 		}
 		return err
 	}
-	failure := f.watching(func() error { return runOn(ctx, fleet.Cache, command) })
+	failure := runOn(ctx, fleet.Cache, command)
 	// A command that catches a signal, saves its work and ends still gets its report.
 	status, _ := errors.AsType[exitStatus](failure)
 	if signals.Interruptible(func() { err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0) }) {
