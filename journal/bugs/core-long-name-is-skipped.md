@@ -7,4 +7,4 @@ Case: `core-long-name-is-skipped`. Group: `later`. Status: fixed.
 
 **Fix.** Such a name gives `EIO` if the node has a listing with it. It is still not served, and with no listing it still gives `ENAMETOOLONG`.
 
-**Test.** `TestALongNameThatStorageListsDoesNotPassForMissing`, seen to fail without the fix. The case was right in 5 of 5 runs.
+**Test.** `TestALongNamePassesForMissingOnlyIfStorageLacksIt`, seen to fail without the fix. The case was right in 5 of 5 runs.

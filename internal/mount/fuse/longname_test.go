@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,20 +13,15 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-type dirOfOneName struct {
-	emptyDir
-	name string
-}
-
-func (d dirOfOneName) List(context.Context) (item.Listing, error) {
-	return item.Listing{{Name: d.name}}, nil
-}
-
-func TestALongNameThatStorageListsDoesNotPassForMissing(t *testing.T) {
-	long := strings.Repeat("n", 300)
-	fs := fileSystemOf(dirOfOneName{name: long})
-	for name, want := range map[string]fuse.Status{long: fuse.EIO, long + "x": fuse.Status(syscall.ENAMETOOLONG)} {
-		_, got := lookup(fs, name)
-		assert.Equal(t, want, got)
+func TestALongNamePassesForMissingOnlyIfStorageLacksIt(t *testing.T) {
+	long, tooLong := strings.Repeat("n", 300), fuse.Status(syscall.ENAMETOOLONG)
+	for miss, want := range map[error]fuse.Status{
+		item.ErrMissing: tooLong, &item.Refusal{Errno: syscall.ENAMETOOLONG}: tooLong, errors.New("storage is down"): fuse.EIO,
+	} {
+		fs := fileSystemOf(&stub{children: map[string]*stub{long: {}}, fail: func(context.Context) error { return miss }})
+		_, got := lookup(fs, long)
+		assert.Equal(t, fuse.EIO, got, "though no listing is at hand")
+		_, got = lookup(fs, long+"x")
+		assert.Equal(t, want, got, miss)
 	}
 }
