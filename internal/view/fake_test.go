@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -19,7 +20,8 @@ type fakeItems struct {
 	entries  map[string]item.Entry
 	contents map[string][]byte
 	errs     map[item.Key]error
-	untyped  bool // says that listings have no types
+	untyped  bool   // says that listings have no types
+	atHand   string // the only path whose entry need not be asked for
 
 	mu         sync.Mutex // guards the fields below
 	asked      []item.Key
@@ -58,8 +60,12 @@ func (f *fakeItems) ask(key item.Key) error {
 	return f.errs[key]
 }
 
-func (f *fakeItems) Entry(_ context.Context, p string) (item.Entry, error) {
-	if err := f.ask(item.EntryOf(p)); err != nil {
+func (f *fakeItems) Entry(ctx context.Context, p string) (item.Entry, error) {
+	if ctx.Value(AtHandKey{}) != nil {
+		if p != f.atHand {
+			return item.Entry{}, errors.New("it is not at hand")
+		}
+	} else if err := f.ask(item.EntryOf(p)); err != nil {
 		return item.Entry{}, err
 	}
 	e, ok := f.entries[p]

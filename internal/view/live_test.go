@@ -189,3 +189,35 @@ func TestAFileWhoseContentIsLateStillHasAttributes(t *testing.T) {
 	assert.EqualValues(t, 4, n.Entry().Size)
 	assert.Error(t, n.ReadAt(t.Context(), make([]byte, 4), 0))
 }
+
+// scanned returns the top of a view in which a scan has left so much unread that it asks for stats.
+func scanned(t *testing.T, f *fakeItems) Node {
+	top, err := LiveAhead(t.Context(), f.file("/unread", make([]byte, 20)), Room{Node: 40, Job: 40}, nil)
+	require.NoError(t, err)
+	_, err = top.Lookup(t.Context(), "unread")
+	require.NoError(t, err)
+	f.asked = nil
+	return top
+}
+
+func TestOnlyTheEntrySaysThatALookupFails(t *testing.T) {
+	fenced := errors.New("its storage was not mounted")
+	for _, ofStat := range []error{item.ErrMissing, &item.Refusal{Errno: syscall.ESTALE}, errors.New("the job has no root"), ErrLate} {
+		for _, ofEntry := range []error{nil, fenced} {
+			f := newFake().file("/f", []byte("text"))
+			f.errs[item.StatOf("/f")], f.errs[item.EntryOf("/f")] = ofStat, ofEntry
+			_, err := scanned(t, f).Lookup(t.Context(), "f")
+			assert.Contains(t, f.asked, item.StatOf("/f"))
+			assert.Equal(t, ofEntry, err, "the stat gave %v", ofStat)
+		}
+	}
+}
+
+func TestAScanAsksNothingAboutAFileThatTheNodeHas(t *testing.T) {
+	f := newFake().file("/f", []byte("text"))
+	f.atHand = "/f"
+	n, err := scanned(t, f).Lookup(t.Context(), "f")
+	require.NoError(t, err)
+	assert.EqualValues(t, 4, n.Entry().Size)
+	assert.Empty(t, f.asked)
+}

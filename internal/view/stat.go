@@ -41,18 +41,28 @@ type BriefKey struct{}
 // ErrLate ends such a wait. The item is still on its way.
 var ErrLate = errors.New("the item is late")
 
-// getEntry sets n's attributes.
+// AtHandKey is the key under which a context holds true if its read is to fail, and ask for nothing, unless this node has the item.
+type AtHandKey struct{}
+
+// getEntry sets n's attributes. A stat only spares the entry: whether and why a lookup fails is for the entry to say.
 func (n *liveNode) getEntry(ctx context.Context) (err error) {
-	t := n.tree
-	if t.unread.tooMuch() && t.listings.mayBeFile(n.parent, n.name, true) {
-		// Names in a directory are validated against its entry, so no stat can stand for that.
-		if n.entry, err = n.stat(ctx); err != nil || !n.entry.IsDir() {
-			n.statOnly = true
+	t, brief := n.tree, context.WithValue(ctx, BriefKey{}, true)
+	scans := t.unread.tooMuch() && t.listings.mayBeFile(n.parent, n.name, true)
+	if scans {
+		if n.entry, err = t.items.Entry(context.WithValue(ctx, AtHandKey{}, true), n.path()); err == nil || item.IsRefusal(err) {
 			return err
 		}
+		// Names in a directory are validated against its entry, so no stat can stand for that.
+		if n.entry, err = n.stat(brief); err == nil && !n.entry.IsDir() {
+			n.statOnly = true
+			return nil
+		}
 	}
-	if n.entry, err = t.items.Entry(context.WithValue(ctx, BriefKey{}, true), n.path()); errors.Is(err, ErrLate) {
-		err = n.awaitEntryOrStat(ctx)
+	if !errors.Is(err, ErrLate) {
+		n.entry, err = t.items.Entry(brief, n.path())
+	}
+	if errors.Is(err, ErrLate) {
+		err = n.awaitEntryOrStat(ctx, scans || t.listings.mayBeFile(n.parent, n.name, false))
 	}
 	if n.entry.Inline && item.UrgencyOf(ctx) == item.Demand {
 		t.unread.bytes.Add(n.entry.Size)
@@ -69,11 +79,11 @@ func (n *liveNode) stat(ctx context.Context) (item.Entry, error) {
 }
 
 // awaitEntryOrStat takes a file's attributes alone if they come before its entry. Its content may be offline, as on tape.
-func (n *liveNode) awaitEntryOrStat(ctx context.Context) (err error) {
+func (n *liveNode) awaitEntryOrStat(ctx context.Context, mayBeFile bool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var alone item.Entry
 	var asking sync.WaitGroup
-	if n.tree.listings.mayBeFile(n.parent, n.name, false) {
+	if mayBeFile {
 		asking.Go(func() {
 			if alone, _ = n.stat(ctx); alone.IsFile() { // or else the entry says what is wrong
 				cancel()

@@ -138,8 +138,8 @@ func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 		if err != nil {
 			return item.Entry{}, err
 		}
-		if e, err = answer.Entry(); err != nil {
-			return item.Entry{}, err
+		if e, err = answer.Entry(); err != nil { // the job may have fetched the file before it changed
+			return m.cache.Entry(ctx, path)
 		}
 		current = m.validated(path)
 	}

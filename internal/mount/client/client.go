@@ -18,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/awake"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/view"
 )
 
 // A Client is the mount process's source of items. It reads what is cached straight
@@ -135,6 +136,8 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 		if byRank {
 			c.hits.Add(1)
 		}
+		return err
+	} else if ctx.Value(view.AtHandKey{}) != nil {
 		return err
 	}
 	if byRank {

@@ -232,3 +232,13 @@ func TestOnlyAReaderWithNoOtherSourceWaitsForAnItemThatIsOutOfReach(t *testing.T
 		require.NoError(t, <-outcome)
 	})
 }
+
+func TestAReadOfWhatIsAtHandAsksForNothing(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		atHand := context.WithValue(t.Context(), view.AtHandKey{}, true)
+		require.Error(t, f.ReadAt(atHand, key, nil, 0))
+		require.Empty(t, f.asked())
+		f.deliver()
+		require.NoError(t, f.ReadAt(atHand, key, nil, 0))
+	})
+}

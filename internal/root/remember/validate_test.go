@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -101,4 +102,26 @@ func TestAValidationOfOtherNamesValidatesNothing(t *testing.T) {
 	at := slices.Index(paths, s.top+"/env/d1/f5")
 	paths[at], paths[at+1] = paths[at+1], paths[at]
 	assert.Len(t, s.askedAlone(paths), 64, "only that run is lost")
+}
+
+// staleStats is a job that has each file's entry, but has asked for its attributes only after it changed.
+type staleStats struct{ *launch }
+
+func (s staleStats) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
+	if key.Kind == item.KindStat {
+		return (&item.Refusal{Errno: syscall.ESTALE}).Answer(), nil
+	}
+	return s.launch.Whole(ctx, key)
+}
+
+func TestARefusedStatDoesNotHideTheEntryOfARememberedFile(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.launch()
+	node := staleStats{s.start()}
+	items := memory.NewItems(s.Context(), node, node.spec)
+	items.AwaitOpen()
+	entry, err := items.Entry(s.Context(), s.top+"/env/d1/f5")
+	require.NoError(t, err)
+	assert.EqualValues(t, len(s.want["env/d1/f5"]), entry.Size)
 }
