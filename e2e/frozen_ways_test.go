@@ -64,7 +64,7 @@ func TestAFrozenVenvKeepsItsBaseThoughItIsMadeAnewOnTheSystemsPython(t *testing.
 held a <<<'try -- srun python -c "import release; print(release.version)"'
 held b <<<'try -- srun python -c "import release; print(release.version)"'
 record=$(squeue --noheader --name=b.sh --format=%k | cut -d: -f2)
-python -c 'import json, sys; r = json.load(open(sys.argv[1])); del r["Outline"], r["Linked"]; r["Editables"] = {}; json.dump(r, open(sys.argv[1], "w"))' $record # as earlier releases wrote it
+python -c 'import json, sys; r = json.load(open(sys.argv[1])); r.pop("Outline", 0); r.pop("Linked", 0); r["Editables"] = {}; json.dump(r, open(sys.argv[1], "w"))' $record # as earlier releases wrote it
 venv `+systemPython+`; echo 'version = 22' >~/one/lib/$python/release.py
 release`)
 	assert.Equal(t, "1\n1\n", c.stdout, c.stderr)
