@@ -84,7 +84,6 @@ func (s *Sampler) Run(ctx context.Context) {
 			ranks = ranks[max(0, len(ranks)-sampledRanks):]
 			for _, pid := range ranks {
 				mappedFiles(pid, s.see)
-				s.endIfMappedTwice(pid)
 			}
 			nextScan = now.Add(max(min(max(now.Sub(began)/4, 5*shortestGap), 100*longestGap), idleShare*(threadTime()-worked)))
 			worked = threadTime()
@@ -131,18 +130,6 @@ func (s *Sampler) see(path string, device uint64, size int64, isCode bool) {
 		was := s.files[path]
 		s.files[path] = file{point, max(size, was.size), isCode || was.isCode || strings.HasSuffix(path, ".pyc")}
 		s.hasNews = s.hasNews || s.files[path] != was
-	}
-}
-
-// endIfMappedTwice kills a rank that has loaded a library by both of its paths, and so has two copies of its state.
-func (s *Sampler) endIfMappedTwice(pid int) {
-	prefix, _ := filepath.EvalSymlinks(filepath.Dir(s.Prefix)) // it is there while the mount is
-	prefix, code := filepath.Join(prefix, filepath.Base(s.Prefix)), map[string]bool{}
-	mappedFiles(pid, func(path string, _ uint64, _ int64, isCode bool) { code[path] = code[path] || isCode })
-	for path, isCode := range code {
-		if plain, cached := strings.CutPrefix(path, prefix); isCode && cached && code[plain] {
-			_ = unix.Kill(pid, unix.SIGKILL) // it may have ended
-		}
 	}
 }
 
