@@ -92,3 +92,22 @@ sleep 6 # hosts that had no launcher would leave in about 3 s
 resume; wait $!; await clean`)
 	assert.Equal(t, "cached\n0\n", c.stdout)
 }
+
+func TestTheCacheStaysForARanksChildOnlyIfThatShowsAUseOfIt(t *testing.T) {
+	c := inCentre(t, pausing+`cat >rank <<'END'
+data=$TREECACHE_PREFIX/shared/storage/env/data
+case $1 in
+names) sh -c 'pause; cat $0 >read' $data & ;;
+holds) (pause; cat $data >read) 3<$data & ;;
+sleeps) pause & (cd ${data%/*} && exec sleep 600) & echo $! >sleeper; until grep -qx sleep /proc/$!/comm; do sleep 0.05; done ;;
+esac
+until [ -e paused ]; do sleep 0.05; done
+END
+for how in names holds sleeps; do
+	on n1 as-user treecache run -q -- sh rank $how
+	[ $how != sleeps ] || { await clean; kill $(<sleeper); }
+	paused; resume; await clean
+	[ $how = sleeps ] || { cat read; rm read; }
+done`)
+	assert.Equal(t, "cached\ncached\n", c.stdout)
+}

@@ -90,27 +90,31 @@ func (n *Node) enrolled(rank guard.Rank) error {
 func (n *Node) follow(r guard.Rank) (admitted bool) {
 	v := &n.host.verdict
 	v.change(func() {
-		if admitted = !v.refusing; !admitted {
-			return
+		if admitted = !v.refusing; admitted {
+			v.add(n, r.PID, r.Runs, r.TakesPlainErrors)
 		}
-		fd, err := unix.PidfdOpen(r.PID, 0)
-		if err != nil {
-			return // it has ended already, or Linux is older than 5.3 and shows ranks only by their environment
-		}
-		_ = unix.SetNonblock(fd, true) // never fails
-		rank := os.NewFile(uintptr(fd), "rank")
-		if v.ranks[rank] = n; r.TakesPlainErrors {
-			v.plain = append(v.plain, rank)
-		} else {
-			v.host(rank, r.Runs)
-		}
-		go func() {
-			if proc.AwaitReadable(rank) && (r.TakesPlainErrors || !n.hasLostMount()) {
-				v.forget(rank)
-			}
-		}()
 	})
 	return admitted
+}
+
+// add is for change.
+func (v *verdict) add(n *Node, pid int, runs job.Runs, isPlain bool) {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return // it has ended already, or Linux is older than 5.3 and shows ranks only by their environment
+	}
+	_ = unix.SetNonblock(fd, true) // never fails
+	rank := os.NewFile(uintptr(fd), "rank")
+	if v.ranks[rank] = n; isPlain {
+		v.plain = append(v.plain, rank)
+	} else {
+		v.host(rank, runs)
+	}
+	go func() {
+		if proc.AwaitReadable(rank) && (isPlain || !n.hasLostMount()) {
+			v.forget(rank)
+		}
+	}()
 }
 
 func (v *verdict) forget(rank *os.File) {

@@ -1,6 +1,6 @@
 # `run` takes the cache away under a child that a rank has left running
 
-Case: `clients4-child-loses-cache`. Section: 6. Status: limit.
+Case: `clients4-child-loses-cache`. Section: 6. Status: open.
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -20,3 +20,8 @@ The cache can stay for both, which was built and undone, or the job can fail for
 **With `/treecache`** the name outlives the cache, so a cache that stays costs one at most and ends with the job. There the script is right, and with no installation it still shows (one run each).
 
 An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.
+
+**Later.** The two do not always look the same. When a host counts its ranks at the end, it now adds each descendant whose command line names the prefix, or that has a file, a mapping or its directory in the cache, unless it is a `sleep`.
+The cache stays for those, and `stop` fails under them. Both earlier forms of the script are then right: `TestTheCacheStaysForARanksChildOnlyIfThatShowsAUseOfIt`.
+That costs each host one look through `/proc`. A child that has the prefix only in its variables still loses the cache, and the script now has that form.
+To leave the prefix's looping symlinks for it was not built: `os.path.exists` and `import` take `ELOOP` for a missing file too.

@@ -60,9 +60,9 @@ type Contact struct {
 	// missedBeats counts the seconds since the last line, once the agent has had SIGTERM.
 	missedBeats atomic.Int32
 	// local has the runs on this host, unless the launcher is here too.
-	local  runs.Book
-	toFile chan string
-	ending sync.Once
+	local            runs.Book
+	toFile           chan string
+	ending, counting sync.Once
 
 	// writing is held for each write to a stream, and guards stage and untold. It is taken before mu.
 	writing sync.Mutex
@@ -176,7 +176,9 @@ func (c *Contact) End(e control.Ending) {
 	case control.AfterLeftovers:
 		c.Finish()
 	default: // see control.Tree.Linger
-		c.refuseRanks(false)
+		if h := c.Nodes.Load(); h != nil {
+			h.RefuseRanks(false)
+		}
 	}
 	c.dismissed.Store(true)
 	c.abandon()
@@ -202,16 +204,18 @@ func (c *Contact) hasLostMount() bool {
 	return h != nil && h.HasLostMount() && !c.wasSound.Load()
 }
 
-func (c *Contact) refuseRanks(refuse bool) {
+// countRanks makes State.Occupied final, but for ranks that end.
+func (c *Contact) countRanks() {
 	if h := c.Nodes.Load(); h != nil {
-		h.RefuseRanks(refuse)
+		h.RefuseRanks(true)
+		h.FollowChildren()
 	}
 }
 
 // StateAt returns the answer to o's barrier. It does not wait for a stream.
 func (c *Contact) StateAt(o control.Orders) control.State {
 	if o.RefuseRanks && !c.dismissed.Load() {
-		c.refuseRanks(true)
+		c.counting.Do(c.countRanks)
 	}
 	h, lost := c.Nodes.Load(), c.hasLostMount()
 	return c.change(func(s *control.State) {

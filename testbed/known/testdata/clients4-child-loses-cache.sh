@@ -1,6 +1,7 @@
 #!/bin/bash
 # With no flag, the command (a venv's Python) starts a helper in the background and ends. The job script then waits for the helper.
-# FORM=input: a shell's background child counts files under {treecache}. CONTROL=1: the command waits for its child.
+# That is FORM=python, and is right. By default, a shell's background child counts files under $TREECACHE_PREFIX, which it has only as a variable.
+# CONTROL=1: the command waits for its child.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 tc=${TREECACHE:-${BIN:?}/treecache}
 W=$(mktemp -d /var/tmp/clients4.XXXXXX) || exit 2
@@ -30,7 +31,7 @@ else:
 P
 then=true; [[ $CONTROL ]] && then=wait
 line="/shared/fs/venv/bin/python main.py $then"
-[[ $FORM ]] && line="sh -c '(sleep 5; echo found \$(ls {treecache}/shared/fs/in | wc -l)) >/shared/helper & $then'"
+[[ $FORM != python ]] && line="sh -c '(sleep 5; echo found \$(ls \$TREECACHE_PREFIX/shared/fs/in | wc -l)) >/shared/helper & $then'"
 printf '#!/bin/bash -e\ntreecache run -q -- %s\nfor i in $(seq 100); do grep -qs found /shared/helper && break; sleep .1; done\n' "$line" >job
 chown -R scientist: ..; sleep 1
 as-user sbatch -Q --wait -N1 --exclusive -o /shared/out job; rc=$?
