@@ -20,6 +20,8 @@ const mostLinks = 1024
 type hardLink struct {
 	parent *inode
 	name   string
+	// cell is where it is saved.
+	cell cell
 }
 
 func (n *inode) otherLinks() []hardLink {
@@ -29,29 +31,37 @@ func (n *inode) otherLinks() []hardLink {
 	return nil
 }
 
-// noteLink is told a name by which n has been found. The caller holds inodes.mu.
-func (n *inode) noteLink(l hardLink) {
-	if links := n.otherLinks(); l != (hardLink{n.parent, n.name}) && len(links) < mostLinks && !slices.Contains(links, l) {
-		n.others.Store(new(append(links, l)))
+func (n *inode) addLink(l hardLink) { n.others.Store(new(append(n.otherLinks(), l))) }
+
+// noteLink is told a name by which n has been found. The caller holds t.mu.
+func (t *inodes) noteLink(n, parent *inode, name string) {
+	isSame := func(l hardLink) bool { return l.parent == parent && l.name == name }
+	if links := n.otherLinks(); !isSame(hardLink{parent: n.parent, name: n.name}) && len(links) < mostLinks && !slices.ContainsFunc(links, isSame) {
+		n.addLink(hardLink{parent, name, t.saveLink(n, parent, name)})
 	}
 }
 
-// readAt reads n, which is file by its first name.
-func (n *inode) readAt(ctx context.Context, file view.Node, p []byte, off int64) error {
-	return n.byAnyName(ctx, file, func(_ *inode, file view.Node) error { return file.ReadAt(ctx, p, off) })
+// find returns n's node, which it looks up again if that was not kept.
+func (n *inode) find(ctx context.Context) (found view.Node, _ error) {
+	err := n.byAnyName(ctx, func(_ *inode, node view.Node) error { found = node; return nil })
+	return found, err
 }
 
-// byAnyName calls use for n, which is file by its first name, and then for its other names while one of them may do better.
-func (n *inode) byAnyName(ctx context.Context, file view.Node, use func(name *inode, file view.Node) error) error {
-	err := use(n, file)
+// byAnyName calls use for n's node by its first name, and then by its other names while one of them may do better.
+func (n *inode) byAnyName(ctx context.Context, use func(name *inode, node view.Node) error) error {
+	try := func(name *inode) error {
+		node, err := name.findByName(ctx)
+		if err != nil {
+			return err
+		}
+		return use(name, node)
+	}
+	err := try(n)
 	for _, l := range slices.Backward(n.otherLinks()) { // the latest is likeliest to have a fetch left
 		if !errors.Is(err, item.ErrSpent) && ask.Errno(err) != syscall.ESTALE {
 			break
 		}
-		name := &inode{parent: l.parent, name: l.name}
-		if file, err = name.find(ctx); err == nil {
-			err = use(name, file)
-		}
+		err = try(&inode{parent: l.parent, name: l.name})
 	}
 	return err
 }

@@ -25,7 +25,7 @@ const maxKept = 1 << 16
 // An inode is a node that the kernel holds.
 type inode struct {
 	id uint64
-	// node is nil for an inherited inode, and for a small file of a huge tree. See find, which may set found.
+	// node is nil for an inherited inode, and for a small file of a huge tree. See findByName, which may set found.
 	node  view.Node
 	found atomic.Pointer[view.Node]
 	// link says how a symlink reads, which may depend on who first asked.
@@ -38,7 +38,7 @@ type inode struct {
 	identity identity
 	acl      []byte
 
-	// These are guarded by inodes.mu. It is saved in cell, and children counts the saved inodes that have it as their parent.
+	// These are guarded by inodes.mu. It is saved in cell, and children counts the saved inodes and links that have it as their parent.
 	lookups, children uint64
 	cell              cell
 }
@@ -59,8 +59,8 @@ func (n *inode) Kept() view.Node {
 	return n.node
 }
 
-// find returns n's node, which it looks up again if that was not kept.
-func (n *inode) find(ctx context.Context) (view.Node, error) {
+// findByName is find by n's first name alone.
+func (n *inode) findByName(ctx context.Context) (view.Node, error) {
 	if node := n.Kept(); node != nil {
 		return node, nil
 	}
@@ -84,7 +84,7 @@ func (n *inode) find(ctx context.Context) (view.Node, error) {
 
 // lookUp returns the child of a directory.
 func (n *inode) lookUp(ctx context.Context, name string) (view.Node, error) {
-	dir, err := n.find(ctx)
+	dir, err := n.findByName(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -129,12 +129,12 @@ type inodes struct {
 
 	mu sync.RWMutex // guards the fields below, but for get
 	records
-	known map[identity]*inode
-	cells slab
+	known            map[identity]*inode
+	cells, linkCells slab
 }
 
 func newInodes(st *state, root view.Node, numbering view.Numbering) *inodes {
-	t := &inodes{key: st.key, numbering: numbering, known: map[identity]*inode{}, cells: slab{state: st, kind: inodeCells}}
+	t := &inodes{key: st.key, numbering: numbering, known: map[identity]*inode{}, cells: slab{state: st, kind: inodeCells}, linkCells: slab{state: st, kind: linkCells}}
 	t.add(&inode{node: root, name: "/"})
 	t.inherit()
 	return t
@@ -181,7 +181,7 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 		n.node, n.parent, n.name, n.acl = child, parent, name, aclOf(entry)
 		t.save(n)
 	} else if entry.IsFile() {
-		n.noteLink(hardLink{parent, name})
+		t.noteLink(n, parent, name)
 	}
 	return n.id
 }
@@ -230,6 +230,7 @@ func (t *inodes) forget(id, lookups uint64) {
 		return
 	}
 	if n.count(n.lookups - min(n.lookups, lookups)); n.lookups == 0 {
+		t.unsaveLinks(n)
 		t.unsave(n)
 		if t.remove(n); t.known[n.identity] == n {
 			delete(t.known, n.identity)

@@ -36,10 +36,12 @@ func (fs *fileSystem) hasNoWriter(in *fuse.InHeader) fuse.Status {
 		return fuse.OK
 	}
 	w, n := fs.begin(in)
-	file, err := n.find(w)
-	if err == nil && file.Entry().IsFile() {
-		err = n.byAnyName(w, file, func(name *inode, _ view.Node) error { return fs.Unlocked(w, name.Path()) })
-	}
+	err := n.byAnyName(w, func(name *inode, node view.Node) error {
+		if !node.Entry().IsFile() {
+			return nil
+		}
+		return fs.Unlocked(w, name.Path())
+	})
 	if w.Finish(err, item.Entry{}); err != nil {
 		return fs.fail(w, err)
 	}

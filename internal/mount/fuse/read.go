@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/mount/ask"
+	"kestrel.example/treecache/internal/view"
 )
 
 // answerRead goes around go-fuse, which could not pass the time on. It builds the reply in buf.
@@ -58,14 +59,13 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 	if counted && !w.ByWarmer {
 		fs.Counters.reads.Add(1)
 	}
-	file, err := n.find(w)
-	if err == nil {
+	err := n.byAnyName(w, func(_ *inode, file view.Node) error {
 		size := uint64(file.Entry().Size)
-		buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
-		if len(buf) > 0 {
-			err = n.readAt(w, file, buf, int64(in.Offset))
+		if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) == 0 {
+			return nil
 		}
-	}
+		return file.ReadAt(w, buf, int64(in.Offset))
+	})
 	if errors.Is(err, item.ErrCostlyGuess) { // no rank sees this
 		w.Finish(nil, item.Entry{})
 		return 0, fuse.EIO

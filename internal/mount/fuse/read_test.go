@@ -63,3 +63,32 @@ func TestReadAheadThatIsTurnedDownIsNoFailure(t *testing.T) {
 	assert.Equal(t, fuse.EIO, code)
 	assert.Equal(t, status.Mount{Lookups: 1, Reads: 1}, report)
 }
+
+func TestAFileIsFoundAgainByAnyOfItsHardLinks(t *testing.T) {
+	for _, lost := range []string{"its node", "the mount process"} {
+		entry := item.Entry{Mode: syscall.S_IFREG, Size: 1, Ino: 5, Nlink: 2, Ctime: item.Timestamp{Nsec: 1}}
+		top := &stub{children: map[string]*stub{}}
+		state := newStateFile(t)
+		fs := nextMountProcess(t, state, top)
+		var file fuse.EntryOut
+		for _, name := range []string{"old", "new"} {
+			top.children[name] = &stub{
+				entry: item.Entry{Mode: syscall.S_IFDIR}, fail: func(context.Context) error { return &item.Refusal{Errno: syscall.ESTALE} },
+				children: map[string]*stub{"f": {entry: entry, fail: func(context.Context) error { return nil }}},
+			}
+			dir, _ := lookup(fs, name)
+			assert.Equal(t, fuse.OK, fs.Lookup(nil, &fuse.InHeader{NodeId: dir.NodeId}, "f", &file))
+			fs.Forget(dir.NodeId, 1)
+		}
+		clear(top.children["old"].children)
+		if fs.inodes.get(file.NodeId).node = nil; lost == "the mount process" {
+			fs = nextMountProcess(t, state, top)
+		}
+		fs.Unlocked = func(context.Context, string) error { return nil }
+		in := fuse.InHeader{NodeId: file.NodeId}
+		_, code := fs.read(&fuse.ReadIn{InHeader: in, Size: 1}, time.Now(), make([]byte, 1))
+		assert.Equal(t, fuse.OK, code, lost)
+		assert.Equal(t, fuse.OK, fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: in}, &fuse.AttrOut{}), lost)
+		assert.Equal(t, fuse.OK, fs.SetLk(nil, &fuse.LkIn{InHeader: in, Lk: fuse.FileLock{Typ: syscall.F_RDLCK}}), lost)
+	}
+}

@@ -1,6 +1,8 @@
 package fuse
 
 import (
+	"cmp"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"kestrel.example/treecache/internal/item/wire"
@@ -12,10 +14,8 @@ import (
 // save writes n to a new cell. The caller holds t.mu.
 func (t *inodes) save(n *inode) {
 	var parent uint64
-	if p := n.parent; p != nil {
-		if parent, p.children = p.id, p.children+1; p.cell == nil && parent != fuse.FUSE_ROOT_ID {
-			t.save(p)
-		}
+	if n.parent != nil {
+		parent = t.saveParent(n.parent)
 	}
 	var buf [256]byte
 	w := wire.Writer(buf[:0]).Uint(n.id).Uint(parent).Text(n.name).Bytes(n.acl).
@@ -26,6 +26,28 @@ func (t *inodes) save(n *inode) {
 	unnamed := n.cell
 	if n.cell = t.cells.put(w, min(uint32(len(n.name)), 1), n.lookups); unnamed != nil {
 		t.cells.free(unnamed)
+	}
+}
+
+// saveParent keeps p saved for one more child, and returns its ID.
+func (t *inodes) saveParent(p *inode) uint64 {
+	if p.children++; p.cell == nil && p.id != fuse.FUSE_ROOT_ID {
+		t.save(p)
+	}
+	return p.id
+}
+
+// saveLink writes another name of n to a new cell. The kernel keeps that name, so a new mount process would never be asked for it.
+func (t *inodes) saveLink(n, parent *inode, name string) cell {
+	return t.linkCells.put(wire.Writer(nil).Uint(n.id).Uint(t.saveParent(parent)).Text(name), 0, 0)
+}
+
+// unsaveLinks frees the cells of a forgotten inode's other names. The caller holds t.mu.
+func (t *inodes) unsaveLinks(n *inode) {
+	for _, l := range n.otherLinks() {
+		t.linkCells.free(l.cell)
+		l.parent.children--
+		t.unsave(l.parent)
 	}
 }
 
@@ -42,7 +64,7 @@ func (t *inodes) unsave(n *inode) {
 
 // inherit adds the inodes that earlier mount processes have saved.
 func (t *inodes) inherit() {
-	cells := t.cells.inherit()
+	cells, links := t.cells.inherit(), t.linkCells.inherit()
 	if len(cells) == 0 {
 		return
 	}
@@ -73,14 +95,24 @@ func (t *inodes) inherit() {
 	}
 	t.reuseAbove(highest)
 	t.known = make(map[identity]*inode, len(all))
+	parentOf := func(id uint64) *inode {
+		p := cmp.Or(forgotten[id], t.get(id))
+		if p != nil {
+			p.children++
+		}
+		return p
+	}
+	for _, c := range links {
+		r := wire.NewReader(c.body())
+		if n := t.get(r.Uint()); n != nil {
+			n.addLink(hardLink{parentOf(r.Uint()), r.Text(), c})
+		} else { // it was just being forgotten
+			t.linkCells.free(c)
+		}
+	}
 	for i := range all {
 		n := &all[i]
-		if n.parent = forgotten[parents[i]]; n.parent == nil {
-			n.parent = t.get(parents[i])
-		}
-		if n.parent != nil {
-			n.parent.children++
-		}
+		n.parent = parentOf(parents[i])
 		if n.identity.name != "" {
 			n.identity.parent = n.parent
 		}

@@ -96,8 +96,10 @@ func TestEveryMountProcessKnowsAllThatTheKernelHoldsAndNoMore(t *testing.T) {
 		for id, n := range kernel {
 			fs.Forget(id, n.lookups)
 		}
-		left := slab{state: nextMountProcess(t, file, root).inodes.cells.state, kind: inodeCells}
-		require.Empty(t, left.inherit())
+		for _, kind := range []cellKind{inodeCells, linkCells} {
+			left := slab{state: nextMountProcess(t, file, root).inodes.cells.state, kind: kind}
+			require.Empty(t, left.inherit())
+		}
 	}
 }
 
