@@ -8,7 +8,7 @@ Blocks beyond it are punched out: empty ones, then copies in transit, then kept 
 
 | question | answer | what was rejected |
 |---|---|---|
-| What does a refused write mean? | What `statfs` then calls free is not ours. It is taken off the room. Under a quota the budget is then half of the room, but at least a quarter of the quota, since [others write to the disk too](bugs/neighbours-write-empties-cache-under-quota.md). | A fixed cap at half of the file would not fall as the job writes into the same quota. |
+| What does a refused write mean? | What `statfs` then calls free is not ours. It is taken off the room. The budget is then half of the room, but at least a quarter of what the cache had, since [others write to the disk too](bugs/neighbours-write-empties-cache-under-quota.md). | A fixed cap at half of the file would not fall as the job writes into the same quota. |
 | For how long? | `EDQUOT` for the life of the cache process, `ENOSPC` for a minute. | To forget a quota is to fill it again. But a disk can be full for an instant, as during a failed `fallocate`. |
 | Which copies go? | Only those that have a block. | To shed by bytes alone would drop every copy in RAM, at each look, once copies with no fetch left filled the budget. |
 | How often does it look? | Before a writer of 4 GiB/s could use what is free: every 50 ms to 1 s. | Each second, as before, leaves a small disk's reserve to a writer of 500 MB/s. |
@@ -19,6 +19,8 @@ The room of the replica can now shrink during an offer, so `room.reserve` stops 
 **What failed.** The first version (2a9c4117) still lost the output in 2 of 13 runs of the quota's case. Within about 100 KiB of a quota, btrfs refuses to punch a hole, or to truncate.
 To try again, even after `fsync`, did not help. It does free a whole file, so on btrfs the cache holds 4 MiB in a file with no name, closes that if a punch is refused, and punches again.
 
+The second halved the budget only after `EDQUOT`. But btrfs sometimes answers `ENOSPC` at a quota, and shows freed blocks late, so the cache shed all that it had in 7 of 21 runs. Both errors now have one rule.
+
 ## What it costs
 
 - A job that fills its disk may fetch its input again. If the input then fits nowhere, the fourth pass fails, where before the output did.
@@ -28,5 +30,6 @@ To try again, even after `fsync`, did not help. It does free a whole file, so on
 
 - One call that takes more than is free at that moment, such as a large `fallocate`, fails before the cache can give way.
 - [A quota that the cache has not run into](bugs/cache-shares-unseen-quota.md) is unseen. One that is raised is not noticed, and a new cache process must meet it again.
-- btrfs and ZFS show freed blocks late, so by the rule the cache sheds more there than it must. That was not measured.
+- btrfs shows freed blocks late, so the cache sheds more there than it must.
+- After `ENOSPC` at a quota, the cache may fill that quota again for an instant, once a minute.
 - The ring is not weighted by the budgets.

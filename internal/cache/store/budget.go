@@ -63,16 +63,14 @@ func (b *budget) refuse(r refusal, u usage) { b.last, b.then = r, u }
 // However much those take, the cache may have about a quarter of that room, which the job's input may need.
 func (b *budget) allow(u usage, now time.Time) (size, room int64) {
 	const margin = 256 << 20 // more than the fastest writer takes between two looks
-	within := func(room int64) int64 { return max(room-b.reserve, (room-margin)/4, 0) }
 	room = u.own + u.free
-	switch ours := room - b.then.free; { // what was free at a refusal is not
-	case b.last.quota:
-		// The reserve was planned for a larger disk. And what has been written since may be another user's, so a quarter stays.
-		return min(max(ours/2, b.then.own/4), within(room)), ours
-	case now.Sub(b.last.began) < fullFor:
-		room = ours
+	size = max(room-b.reserve, (room-margin)/4, 0)
+	if b.last.quota || now.Sub(b.last.began) < fullFor {
+		// What was free then is not ours. What has been written since may be another user's, so a quarter stays.
+		room -= b.then.free
+		size = min(size, max(room/2, b.then.own/4))
 	}
-	return within(room), room
+	return size, room
 }
 
 // KeepToBudget fits the cache's file, which may be nil, to the room on its disk until ctx ends. It leaves reserve

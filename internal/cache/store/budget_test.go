@@ -39,7 +39,8 @@ func TestTheBudgetFollowsTheRoomOnTheDisk(t *testing.T) {
 	require.EqualValues(t, 300, allowed(b, 10, 390), "space has returned")
 
 	b.refuse(refusal{began: now}, usage{40 * GiB, 360 * GiB})
-	require.EqualValues(t, 9, allowed(b, 40, 360))
+	require.EqualValues(t, 20, allowed(b, 40, 360))
+	require.EqualValues(t, 10, allowed(b, 20, 360), "btrfs shows freed blocks late")
 	now = now.Add(2 * fullFor)
 	require.EqualValues(t, 300, allowed(b, 20, 380), "the disk was full only for a while")
 
