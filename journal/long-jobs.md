@@ -13,8 +13,8 @@
 
 - It takes 32 items, and rests for a second or four times as long as they took. So 40,000 files take over 25 minutes, and it slows down on busy storage.
 - It stops at a fifth of what the caches keep, at 32 GiB, or when the caches are full. Listings stop at 200,000 names. It leaves out other environments inside one, conda's `pkgs`, and named input.
-- A file that the launch memory has costs one `stat`. What it fetches is not added to the memory or the order, or the next launch would pay for it at its start.
-- It takes only first fetches, so a new root repeats none at storage. With `--max-fetches` under 3, and in an array's task, it does nothing.
+- What it fetches is not added to the memory or the order, or the next launch would pay for it at its start.
+- A new root repeats at storage nothing that the job still has. With `--max-fetches` under 3, and in an array's task, it does nothing.
 
 **Gain.** On three Slurm nodes, a hard link was made 12 s into a job. With `--secure-after 2s` the late import worked, for 110 calls in all. With 0, the ranks were killed, after 59. It was not run at full size.
 
@@ -28,3 +28,13 @@ A site's automatic cache secures only environments that it knew of at its start.
 
 A launch reads storage's clock by making a directory, which changed a directory that another job might have yet to list. It now does so in `~/.local/state/treecache`, if that exists on the same file system, with no symlink on the way.
 On any other storage [the bug](bugs/review-launch-changes-directory.md) remains.
+
+## One walk
+
+Securing had a walk of its own, with seven bugs in 177 lines: it counted each chunk as a MiB, took names of unknown type for files, dropped every error, and had its own rules for what to skip.
+It is now a `walk`, like the preload and the hold, with a `goesOn` for its pace and room, and a filter for names.
+
+- A failed item is tried again, and may take a second fetch, but never the last. A read that hangs holds up the others for one deadline.
+- The shortcut for remembered files is gone, since another job can evict the memory. Such a file now costs three operations and room in the caches, where it cost one `stat`.
+- Other environments inside the job's are still left out. A conda base can hold dozens, which would use up the room.
+- Starting sooner was not tried. It cost 18,500 calls in a trial, and needs CI's budgets to be measured first.

@@ -140,7 +140,7 @@ func (r *Root) unwanted(f *fetch) bool {
 	}
 	// Ranks that are held for their input will need it, and a walk cannot see past an entry that it lacks.
 	heldFor := r.input.Load().holds(f.key) && !r.started()
-	return f.urgency == item.Idle && !heldFor || r.left(f.key) <= 1
+	return f.urgency == item.Idle && !heldFor && !r.isSecuring(f) || r.left(f.key) <= 1
 }
 
 // fromStorage waits its turn, reads f's item under a grant, and caches it.

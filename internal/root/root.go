@@ -142,7 +142,6 @@ type Memory interface {
 	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
 	Runs(order func() []item.Key) memory.Runs
 	Uses(item.Key) []item.Key
-	Unremembered(file string, stat func() item.Entry) (chunks []item.Key, remembered bool)
 	SavedNames(dir string) (_ item.Listing, saved bool)
 }
 

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"path"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,25 +23,19 @@ const (
 	mostSecuredNames, mostSecuredBytes = 200_000, 32 << 30
 )
 
-// A securing is one root's pass over the job's environments. What an earlier root has fetched, it gets from the job.
+// A securing is one root's walk of the job's environments. What an earlier root has fetched, it gets from the job.
 type securing struct {
-	root *Root
-	tops []string
-	// underWay holds the paths of the batch that is being fetched.
-	underWay sync.Map
-	// bytes counts the content that it has come to, and asked says that the batch has needed storage.
-	bytes atomic.Int64
-	asked atomic.Bool
-
-	mu sync.Mutex // guards the fields below
-	// Directories go first, since they are few and a miss needs them too.
-	dirs, content []item.Key
-	names         int
+	walk
+	// The walk may take steps up to mostSteps, and content up to mostBytes.
+	mostSteps, mostBytes atomic.Int64
+	// tooMany says that some directories were left out for their number.
+	tooMany atomic.Bool
 }
 
-// secure returns when the environments are fetched, or this node is no longer the root.
+// secure returns when the environments are fetched or have no more room, or this node is no longer the root.
 func (r *Root) secure() {
-	s := &securing{root: r}
+	s := &securing{walk: walk{root: r, secures: true}}
+	s.goesOn, s.narrow = s.mayStep, s.ownNames
 	if r.Spec.SecureAfter == 0 || r.Spec.MaxFetches < job.DefaultMaxFetches || !r.securing.CompareAndSwap(nil, s) {
 		return
 	}
@@ -51,127 +44,92 @@ func (r *Root) secure() {
 		return
 	}
 	s.tops = r.environments()
-	for _, top := range s.tops {
-		s.dirs = append(s.dirs, item.ListingOf(top, 0))
+	s.start()
+	for s.takeBatch() {
 	}
-	for batch := s.next(); len(batch) > 0; batch = s.next() {
-		began := r.Scheduler.Now()
-		if r.forEachKey(batch, securedAtOnce, s.fetch) != nil {
-			return
-		}
-		s.underWay.Clear()
-		if s.asked.Swap(false) && r.sleep(max(time.Second, restFactor*r.Scheduler.Now().Sub(began))) != nil {
-			return
-		}
+	switch p := s.progress(); {
+	case r.ctx.Err() != nil || !r.Ledger.Leading():
+	case p.finished() && p.lacking == 0 && !s.tooMany.Load():
+		slog.Info("the job's environments are secured", "names", p.names, "bytes", p.done, "whole", true)
+	default:
+		slog.Info("only part of the job's environments could be fetched", "names", p.names, "bytes", p.done, "changed or lost", p.lacking, "had room", p.finished())
 	}
-	slog.Info("the job's environments are secured", "names", s.names, "bytes", s.bytes.Load(), "whole", len(s.dirs)+len(s.content) == 0)
 }
 
-// environments returns the real paths of the live conda environments and venvs that the job caches.
+// environments returns the real paths of the live conda environments and venvs that the job caches. One may lie in another.
 func (r *Root) environments() (tops []string) {
 	cached := slices.Concat(r.Spec.Software, r.Spec.InPlace)
 	for _, e := range r.Spec.Environments {
 		tops = append(tops, e.Dirs...)
 	}
-	for _, dir := range cached {
-		if _, d, err := r.resolveLive(dir); err == nil && isEnvironment(d) {
+	named := slices.Clone(cached)
+	for _, t := range r.Spec.Trees { // Software has only the outermost of these
+		named = append(named, t.Real)
+	}
+	for _, dir := range named {
+		_, d, err := r.resolveLive(dir)
+		for mayPass(err) && r.Ledger.Leading() && r.sleep(retryEvery) == nil {
+			_, d, err = r.resolveLive(dir)
+		}
+		if err == nil && isEnvironment(d.names) {
 			tops = append(tops, dir)
 		}
 	}
 	// Only a real path lies within those of the cached directories.
-	return job.Outermost(slices.DeleteFunc(tops, func(dir string) bool { return !job.WithinAny(dir, cached) || r.Spec.Saved(dir) }))
+	return slices.DeleteFunc(tops, func(dir string) bool { return !job.WithinAny(dir, cached) || r.Spec.Saved(dir) })
 }
 
-func isEnvironment(d *directory) bool { return slices.ContainsFunc(job.EnvironmentMarks, d.has) }
+func isEnvironment(names item.Listing) bool {
+	return slices.ContainsFunc(job.EnvironmentMarks, func(mark string) bool { _, has := names.Index(mark); return has })
+}
 
-// next takes a batch off the lists, or none if there is no room for more.
-func (s *securing) next() (batch []item.Key) {
-	r, from, count := s.root, &s.dirs, int64(securedAtOnce)
-	if len(s.dirs) == 0 || s.names > mostSecuredNames {
-		from = &s.content
-		// Content that the caches cannot keep would cost a fetch for nothing, or cost the input its room.
-		count = min(count, (min(r.keepable()/5, mostSecuredBytes)-s.bytes.Load())/item.ChunkSize)
-		if count <= 0 || r.fetchedBytes.Load() > r.keepable() || r.Peers.Crowded() {
-			return nil
+// takeBatch lets the walk take some steps, and then rests. It reports whether there may be more.
+func (s *securing) takeBatch() bool {
+	r, before := s.root, s.progress()
+	// Content that the caches cannot keep would cost a fetch for nothing, or cost the input its room.
+	s.mostBytes.Store(min(r.keepable()/5, mostSecuredBytes))
+	if r.fetchedBytes.Load() > r.keepable() || r.Peers.Crowded() {
+		s.mostBytes.Store(0)
+	}
+	s.mostSteps.Store(before.steps + securedAtOnce)
+	s.resume()
+	var took time.Duration
+	for ; s.progress().workers > 0 && took < r.Spec.Patience(); took += watchEvery { // a read that hangs holds up no others
+		if r.sleep(watchEvery) != nil {
+			return false
 		}
 	}
-	left := max(len(*from)-int(count), 0)
-	*from, batch = (*from)[:left], slices.Clone((*from)[left:])
-	for _, key := range batch {
-		s.underWay.Store(key.Path, nil)
+	after := s.progress()
+	if after.ops == before.ops && took < retryEvery { // storage has had no work, and has not failed
+		return after.steps > before.steps
 	}
-	return batch
+	return r.sleep(max(time.Second, restFactor*took)) == nil && r.Ledger.Leading()
 }
 
-// fetch brings an item into the job, and notes what it leads to. A failure is left to the rank that needs the item.
-func (s *securing) fetch(key item.Key) error {
-	switch key.Kind {
-	case item.KindListing:
-		s.list(key)
-	case item.KindChunk:
-		s.note(key)
-		_, _ = s.root.ensure(s.root.ctx, key, item.Idle)
-		s.bytes.Add(item.ChunkSize)
-	default:
-		s.fetchFile(key)
-	}
-	return nil
+// mayStep is the walk's goesOn. Directories take no room in the caches, and a miss needs them too.
+func (s *securing) mayStep(p progress) bool {
+	return p.steps < s.mostSteps.Load() && (len(s.dirs) > 0 || p.done+int64(p.workers+1)*item.ChunkSize <= s.mostBytes.Load())
 }
 
-// note is called before an item is asked for.
-func (s *securing) note(key item.Key) {
-	if s.root.Ledger.Fetches(s.root.id(key)) == 0 {
-		s.asked.Store(true)
-	}
-}
-
-func (s *securing) list(key item.Key) {
-	r, dir := s.root, key.Path
-	s.note(key)
-	d, err := r.items(item.Idle).directory(r.ctx, dir)
-	if err != nil || isEnvironment(d) && !slices.Contains(s.tops, dir) || r.Spec.Saved(dir) || job.WithinAny(dir, r.Spec.Paths) {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.names += len(d.names)
-	for _, n := range d.names {
+// ownNames leaves out other environments, input, snapshots, and conda's store of packages, from which nothing is run.
+func (s *securing) ownNames(dir string, names item.Listing) item.Listing {
+	spec, isTop, isFull := s.root.Spec, isEnvironment(names), s.progress().names > mostSecuredNames
+	return slices.DeleteFunc(slices.Clone(names), func(n item.Name) bool {
 		switch p := path.Join(dir, n.Name); {
-		case n.Type != syscall.DT_DIR:
-			s.content = append(s.content, item.EntryOf(p))
-		case n.Name != "pkgs" || !isEnvironment(d): // conda's store of packages, from which nothing is run
-			s.dirs = append(s.dirs, item.ListingOf(p, 0))
+		case job.Holds(p, s.tops...):
+			return false
+		case isTop && (n.Name == "pkgs" || !slices.Contains(s.tops, dir)), slices.Contains(spec.Paths, p), spec.Saved(p):
+			return true
+		case isFull && n.Type != syscall.DT_REG && n.Type != syscall.DT_LNK:
+			s.tooMany.Store(true)
+			return true
 		}
-	}
-}
-
-// fetchFile fetches a file's attributes, and leaves to later batches the chunks that the launch memory lacks.
-func (s *securing) fetchFile(key item.Key) {
-	r := s.root
-	entryOf := func(key item.Key) item.Entry {
-		s.note(key)
-		answer, _ := r.items(item.Idle).Whole(r.ctx, key)
-		entry, _ := answer.Entry() // it is zero after any failure
-		s.bytes.Add(int64(len(answer.Body)))
-		return entry
-	}
-	chunks, remembered := r.Memory.Unremembered(key.Path, func() item.Entry { return entryOf(item.StatOf(key.Path)) })
-	if !remembered {
-		for index := range entryOf(key).Chunks() {
-			chunks = append(chunks, item.ChunkOf(key.Path, index))
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.content = append(s.content, chunks...)
+		return false
+	})
 }
 
 // isSecuring reports whether f is only for the securing.
 func (r *Root) isSecuring(f *fetch) bool {
 	s := r.securing.Load()
-	if s == nil || f.urgency != item.Idle {
-		return false
-	}
-	_, ok := s.underWay.Load(f.key.Path)
-	return ok
+	return s != nil && f.urgency == item.Idle && (s.fetches(f.key) || s.fetches(item.EntryOf(f.key.Path)))
 }

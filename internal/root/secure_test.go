@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // withEnvironment runs test once a root has begun to wait for its turn to secure "/d".
@@ -75,4 +77,20 @@ func TestSecuringPassesOverASavedEnvironment(t *testing.T) {
 		time.Sleep(time.Hour)
 		assert.False(t, f.Has(item.EntryOf("/d/sub")))
 	})
+}
+
+func TestSecuringTriesAgainWhatAnOutageHasHit(t *testing.T) {
+	for _, start := range []time.Duration{0, time.Minute + 5*time.Second} {
+		withEnvironment(t, func(f *fake) { require.NoError(t, f.Put(f.root.id(item.Start), nil)) }, func(f *fake) {
+			time.Sleep(start)
+			f.locked(func() { f.outage = storage.ErrNothingRead })
+			time.Sleep(3 * time.Minute)
+			f.locked(func() { f.outage = nil })
+			time.Sleep(10 * time.Minute)
+			assert.True(t, f.Has(small), start)
+			for index := range uint32(largeChunks) {
+				require.True(t, f.Has(item.ChunkOf(large.Path, index)), "%v: chunk %d", start, index)
+			}
+		})
+	}
 }

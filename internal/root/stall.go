@@ -35,9 +35,14 @@ func (r *Root) isPreloading() bool {
 	return w != nil && w.required && !r.started()
 }
 
+// mayPass reports whether err is a failure that another attempt may not have.
+func mayPass(err error) bool {
+	return err != nil && !item.IsRefusal(err) && !errors.Is(err, ErrUnwanted) && !errors.Is(err, errSaved)
+}
+
 // pauseToRetry reports, after a pause, whether work that has ended with err must be tried again.
 func (r *Root) pauseToRetry(err error) bool {
-	if err == nil || item.IsRefusal(err) || errors.Is(err, ErrUnwanted) || r.started() {
+	if !mayPass(err) || r.started() {
 		return false
 	}
 	r.failure.Store(&err)

@@ -2,6 +2,7 @@ package root
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"sync"
@@ -26,8 +27,8 @@ const (
 	watchEvery = 20 * time.Millisecond
 )
 
-// A walk brings all that is below some paths into the job's caches. A preload, the hold and the
-// head start are all this one walk, and differ in when it stops and when ranks may start.
+// A walk brings all that is below some paths into the job's caches. A preload, the hold, the
+// head start and securing are all this one walk, and differ in when it stops and when ranks may start.
 //
 // It lists every directory before all but a sample of files, and so soon knows how much is left. In a sparse tree, as with a directory
 // for each sample, that would be most of the work, and it goes depth first. It follows symlinks only to files, and skips what is refused, or not worth
@@ -40,6 +41,10 @@ type walk struct {
 	required bool
 	// skipHuge passes over directories that are too large to be listed for a lookup.
 	skipHuge bool
+	// secures says that it lists every directory first, follows no symlink, and tries again what fails though ranks have started.
+	secures bool
+	// narrow, if set, returns those of a directory's names that are to be walked.
+	narrow func(dir string, names item.Listing) item.Listing
 	// goesOn is asked before each item, and pauses the walk until it is resumed.
 	goesOn func(progress) bool
 	// reached says that ranks have asked for some of it.
@@ -84,6 +89,8 @@ type progress struct {
 	files, found, done int64
 	// dirs and names count those listed, and ops is about how many operations the walk has had from storage.
 	dirs, names, ops int64
+	// steps counts the fetches that it has begun, and lacking those that it has given up, but for a denial.
+	steps, lacking int64
 	// workers counts the fetches that are under way.
 	workers int
 }
@@ -194,14 +201,19 @@ func (w *walk) advance() {
 			return
 		}
 		w.state.workers++
+		w.state.steps++
 		w.root.Scheduler.After(0, func() {
-			again := w.root.pauseToRetry(s.do(w.root.ctx))
+			err := s.do(w.root.ctx)
+			again := w.root.pauseToRetry(err) || w.secures && mayPass(err) && w.root.sleep(retryEvery) == nil
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if again {
 				w.failed = append(w.failed, s)
 			} else {
 				*s.left--
+			}
+			if !again && err != nil && !errors.Is(err, syscall.EACCES) {
+				w.state.lacking++
 			}
 			w.state.workers--
 			w.advance()
@@ -212,8 +224,8 @@ func (w *walk) advance() {
 // next takes a step off the lists. A file's chunks go together, since then they share
 // the stat that validates them.
 func (w *walk) next() (s step) {
-	sparse := len(w.dirs) > manyDirs && w.state.files+w.state.filesLeft < sparseFiles*w.state.dirs
-	wantsSample := len(w.dirs) > 0 && len(w.files) > 0 && !w.state.sampled()
+	sparse := !w.secures && len(w.dirs) > manyDirs && w.state.files+w.state.filesLeft < sparseFiles*w.state.dirs
+	wantsSample := !w.secures && len(w.dirs) > 0 && len(w.files) > 0 && !w.state.sampled()
 	switch {
 	case wantsSample:
 		return w.nextFile()
@@ -262,7 +274,7 @@ func (w *walk) visit(ctx context.Context, p string) error {
 	w.underWay.Store(key, nil)
 	defer w.underWay.Delete(key)
 	entry, err := from.Entry(ctx, p)
-	if err == nil && entry.IsSymlink() && (entry.Shared || !path.IsAbs(entry.Target)) {
+	if err == nil && !w.secures && entry.IsSymlink() && (entry.Shared || !path.IsAbs(entry.Target)) {
 		return w.follow(ctx, p)
 	}
 	var names item.Listing
@@ -271,6 +283,9 @@ func (w *walk) visit(ctx context.Context, p string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if w.narrow != nil && len(names) > 0 {
+		names = w.narrow(p, names)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -329,6 +344,10 @@ func (w *walk) fetchChunk(ctx context.Context, key item.Key, size int64) error {
 	w.underWay.Store(key, nil)
 	defer w.underWay.Delete(key)
 	fresh, err := w.root.ensure(ctx, key, w.urgency())
+	if published, refused := w.root.Ledger.Get(w.root.id(refusalOf(key.Path))); err == nil && refused && w.secures {
+		refusal, _ := decodePublished(published) // the root has encoded it
+		err = refusal.Err()
+	}
 	if err == nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()

@@ -203,12 +203,6 @@ func (s *Segment) find(name string) (number int, ok bool) {
 // HasFile reports whether any is of a regular file, current or not.
 func (all Records) HasFile() bool { return slices.ContainsFunc(all, isFile) }
 
-// Hold reports whether any has the content of an entry, a chunk or a piece.
-func (all Records) Hold(key item.Key) bool {
-	_, ok := locate(all, key)
-	return ok
-}
-
 func isFile(r Record) bool { return r.Entry.IsFile() }
 
 // Validate returns those that are current, given the path's entry on live storage. It uses all up.
