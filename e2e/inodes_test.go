@@ -25,6 +25,13 @@ func TestInodeNumbersAreAsSmallAsStorageAllows(t *testing.T) {
 		script := fmt.Sprintf(`[ $TREECACHE_NODE = 0 ] || { cd $TREECACHE_PREFIX; stat -c %%i .%s/data/f .%s/data/f; find .%[1]s/data -name f -printf %%i; }`, first, second)
 		numbers := strings.Fields(runLocal(t, 2, script, append(flags, "-q")...).ok(t))
 		require.Len(t, numbers, 3)
+		dots := runLocal(t, 1, `/usr/bin/python3 -c '
+import ctypes, sys
+libc = ctypes.CDLL(None); libc.opendir.restype, libc.readdir.restype = ctypes.c_void_p, ctypes.POINTER(ctypes.c_uint64)
+stream = ctypes.c_void_p(libc.opendir(sys.argv[1].encode()))
+print(*(libc.readdir(stream)[0] >> 32 for dot in (".", "..")))' $TREECACHE_PREFIX`+first+"/data", append(flags, "-q")...).ok(t)
+		high := lstat(t, first+"/data").Ino >> 32
+		assert.Equal(t, fmt.Sprintln(high, high), dots, flags)
 		assert.Equal(t, []string{fmt.Sprint(own), fmt.Sprint(own)}, []string{numbers[0], numbers[2]}, flags)
 		other, err := strconv.ParseUint(numbers[1], 10, 64)
 		require.NoError(t, err)

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/testbed/standin"
 )
 
 // swallow is a rank that changes $0/deep/data, fails to read it through the cache, and exits 0.
@@ -131,6 +133,20 @@ echo status $?`, top+"/data", call), "-q")
 			assertFailed(t, r, ".*/data")
 		})
 	}
+}
+
+func TestAFailedReadAheadDoesNotEndAReadOfAnotherFile(t *testing.T) {
+	t.Parallel()
+	disk := writeTree(t, map[string]int{"changed": 8 << 20, "healthy": 32 << 20})
+	top := mountStandin(t, serveStandin(t, standin.Config{Dir: disk, Latency: 30 * time.Millisecond}), "all")
+	r := runLocal(t, 1, fmt.Sprintf(`/usr/bin/python3 - <<END
+import mmap, os, time
+changed, healthy = os.open("$TREECACHE_PREFIX%s/changed", 0), os.open("$TREECACHE_PREFIX%[1]s/healthy", os.O_DIRECT)
+open("%s/changed", "a").write("x"); time.sleep(0.1); into = mmap.mmap(-1, 32 << 20)
+os.posix_fadvise(changed, (8 << 20) - mmap.PAGESIZE, 0, os.POSIX_FADV_WILLNEED)
+print(os.preadv(healthy, [into], 0) >> 20)
+END`, top, disk), "-q")
+	assert.Equal(t, "32\n", r.stdout, r.stderr)
 }
 
 func TestAMountThatDiesFailsTheJobOnlyUnderRanks(t *testing.T) {

@@ -82,7 +82,9 @@ func (c *call) readRange(part *Part, h *handle, file item.Entry, got *extent, si
 		got.n, got.hole = size, true
 		return nil
 	}
-	return c.fillMerged(part, h, got, size)
+	err := c.fillMerged(part, h, got, size)
+	got.hole = err == nil && file.IsSparse() && got.n == item.ChunkSize && !slices.ContainsFunc(got.buf[:got.n], func(b byte) bool { return b != 0 })
+	return err
 }
 
 // validated calls read, and fails unless h has been the snapshot's file, and in its place, since the read began.
@@ -132,7 +134,7 @@ type extent struct {
 	ended bool
 	// doubted says that such a report has been wrong once.
 	doubted bool
-	// hole says that it lies in one, and was not read.
+	// hole says that it lies in one, or is a sparse file's chunk of zeros.
 	hole bool
 }
 

@@ -69,10 +69,10 @@ func TestAFileOfManyHolesIsSurveyedAsItIsRead(t *testing.T) {
 		a, err := j.Chunk(j.Context(), j.abs("sparse"), j.stat("sparse"), index, NewBuffer())
 		require.NoError(t, err)
 		require.Equal(t, index%2 == 1, a.Body[0] == 'd', index)
-		if index == 2*runs-2 {
-			require.True(t, a.Hole)
-		}
+		require.Equal(t, index%2 == 0, a.Hole, "chunk %d takes no room, even if it had to be read", index)
 	}
+	_, bytes := j.Counts()
+	require.Less(t, bytes, int64((runs+8)*item.ChunkSize), "only the first holes are read")
 }
 
 func TestANewRootForgetsTheHolesThatItSawAsAReaderDuringASwap(t *testing.T) {

@@ -118,6 +118,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 			plain, err = fs.withoutLateClimb(w, dir.Path(), child)
 		}
 	}
+	if isPipe(found) {
+		err = refuseOpenOfPipe(w.Question)
+	}
 	w.Finish(err, found)
 	if byRank {
 		fs.Counters.lookups.Add(1)
@@ -129,7 +132,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		if err != nil {
 			return fs.fail(w, err)
 		}
-		if !byAll || startable || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
+		if !byAll || startable || isPipe(found) || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
 			out.EntryValid = 0
 		}
 		out.NodeId = fs.inodes.hold(dir, name, child)
@@ -229,6 +232,9 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		fs.Counters.listings.Add(1)
 	}
 	self, up := node.Entry(), above.Entry()
+	if self.Volume == fs.Numbering.Main && up.Volume != self.Volume { // as at a mount's top. A larger number would end a 32-bit program's listing
+		up = self
+	}
 	dots := item.Listing{{Name: ".", Ino: self.Ino, Type: syscall.DT_DIR}, {Name: "..", Ino: view.InodeIn(self, up), Type: syscall.DT_DIR}}
 	for _, names := range []item.Listing{dots[min(in.Offset, dotNames):], listing} {
 		for _, n := range names {

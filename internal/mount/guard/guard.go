@@ -159,7 +159,7 @@ func (g *Guard) halt(q ask.Question, why error) {
 // isAwaited reports whether a program may get q's answer.
 func isAwaited(q ask.Question) bool {
 	if q.IsRead() && !q.Direct {
-		return !q.IsReadAhead() && q.Caller.MayAwaitReply()
+		return !q.IsReadAhead() && q.Caller.MayAwaitReply() && !q.Caller.ReadsElsewhere(q.Inode.Number())
 	}
 	return !q.Caller.IsKilled()
 }

@@ -21,6 +21,7 @@ type Survey struct {
 	size, allocated int64
 	// It has come as far as at, and has met so many bytes of data.
 	at, data int64
+	steps    int64
 	found    []Span
 }
 
@@ -30,10 +31,13 @@ func NewSurvey(size, blocks int64) *Survey { return &Survey{size: size, allocate
 // Done reports whether s has ended.
 func (s *Survey) Done() bool { return s.at >= s.size }
 
-// Step passes one run of data and the hole after it, in at most two calls. Storage that cannot tell has only data.
+// Step passes one run of data and the hole after it. Storage that cannot tell has only data, and so has a file whose holes
+// would cost more to find than to read.
 func (s *Survey) Step(seek Seek) {
+	const bytesPerRead = 1 << 20
+	s.steps++
 	from, err := seek(s.at, unix.SEEK_HOLE)
-	if err != nil || from < s.at || from == s.at && s.at > 0 { // SEEK_DATA has just found data there
+	if err != nil || from < s.at || from == s.at && s.at > 0 || s.steps > s.size/bytesPerRead { // SEEK_DATA has just found data at s.at
 		s.giveUp()
 		return
 	}
@@ -41,6 +45,12 @@ func (s *Survey) Step(seek Seek) {
 	s.data, s.at = s.data+from-s.at, from
 	if s.Done() {
 		return
+	}
+	if s.steps == 1 && from > 0 { // a server that never finds data must be caught where there is some
+		if start, err := seek(0, unix.SEEK_DATA); err != nil || start != 0 {
+			s.giveUp()
+			return
+		}
 	}
 	to, err := seek(from, unix.SEEK_DATA)
 	if errors.Is(err, unix.ENXIO) {
@@ -58,8 +68,9 @@ func (s *Survey) giveUp() { s.at, s.found = s.size, nil }
 
 // Holes returns the file's holes in order, or none while they cannot be believed.
 func (s *Survey) Holes() []Span {
-	bookkeeping := 64<<10 + s.data/256 // the blocks in which storage notes where the data lies
-	if !s.Done() || s.allocated > s.data+bookkeeping {
+	// Storage rounds the last run up, and notes where each lies. If it compresses, its blocks vouch for nothing.
+	slack := min(s.data, 1)*8<<10 + s.data>>14 + 32*s.steps
+	if !s.Done() || s.allocated > s.data+slack || s.allocated < s.data {
 		return nil
 	}
 	return s.found

@@ -44,9 +44,17 @@ func TestAHoleIsBelievedOnlyIfAllTheEvidenceAgrees(t *testing.T) {
 		allocated int64
 		want      []Span
 	}{
-		"true answers":         {truly, 16 * mib, []Span{{8 * mib, 24 * mib}, {32 * mib, size}}},
-		"some bookkeeping":     {showing(second), 8*mib + 8192, []Span{{0, 24 * mib}, {32 * mib, size}}},
-		"compressed":           {showing(Span{24 * mib, size}), mib, []Span{{0, 24 * mib}}},
+		"true answers":            {truly, 16 * mib, []Span{{8 * mib, 24 * mib}, {32 * mib, size}}},
+		"some bookkeeping":        {showing(second), 8*mib + 8192, []Span{{0, 24 * mib}, {32 * mib, size}}},
+		"compressed":              {showing(Span{24 * mib, size}), mib, nil},
+		"a record is missed":      {showing(second), 8*mib + 16384, nil},
+		"its only page is missed": {showing(), 4096, nil},
+		"no data is ever found": {func(from int64, whence int) (int64, error) {
+			if whence == unix.SEEK_DATA {
+				return 0, unix.ENXIO
+			}
+			return showing(first, Span{9 * mib, 9*mib + 4096})(from, whence)
+		}, 8*mib + 4096, nil},
 		"all hole":             {showing(), 0, []Span{{0, size}}},
 		"no holes known":       {showing(Span{0, size}), 16 * mib, nil},
 		"always ENXIO":         {func(int64, int) (int64, error) { return 0, unix.ENXIO }, 0, nil},
@@ -69,4 +77,16 @@ func TestAHoleIsBelievedOnlyIfAllTheEvidenceAgrees(t *testing.T) {
 			assert.False(t, s.IsHole(Span{hole.From, hole.To + 1}), name)
 		}
 	}
+}
+
+func TestASurveyCostsNoMoreThanAFewCallsForEachMiB(t *testing.T) {
+	var runs []Span
+	for at := int64(0); at < size; at += 32 << 10 {
+		runs = append(runs, Span{at, at + 16<<10})
+	}
+	calls, s := 0, NewSurvey(size, size/2/512)
+	for !s.Done() {
+		s.Step(func(from int64, whence int) (int64, error) { calls++; return showing(runs...)(from, whence) })
+	}
+	assert.LessOrEqual(t, calls, 3*size/mib)
 }

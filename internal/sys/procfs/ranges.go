@@ -88,6 +88,20 @@ func mappedAt(maps string, address, size uint64) (start, length uint64, found bo
 	return 0, 0, false
 }
 
+// ReadsElsewhere reports whether c is seen in a read that needs no page of the file with that inode number.
+// A read also needs the pages that it fills, so the file must not be mapped.
+func (c Thread) ReadsElsewhere(ino uint64) bool {
+	call := c.Call()
+	if _, isRead := c.StartOf(call); !isRead {
+		return false
+	}
+	if _, read := c.OpenFile(call.Args[0]); read == 0 || read == ino {
+		return false
+	}
+	maps := c.file("maps")
+	return maps != "" && !strings.Contains(maps, fmt.Sprintf(" %d ", ino))
+}
+
 // OpenFile returns the path of a file that c has open, and its inode number, or 0 before Linux 5.14.
 func (c Thread) OpenFile(fd uint64) (path string, ino uint64) {
 	path, _ = os.Readlink(c.Path(fmt.Sprint("fd/", fd)))

@@ -34,6 +34,19 @@ func (c Thread) AsksNothing() bool {
 	return c.openFlags(call)&(unix.O_PATH|unix.O_NOFOLLOW) == unix.O_PATH|unix.O_NOFOLLOW
 }
 
+// Opens reports whether c is seen in a call that opens a file to read or write it, and not only its path or as a directory.
+func (c Thread) Opens() bool {
+	const oldOpen, oldCreat, notForContent = 2, 85, unix.O_PATH | unix.O_DIRECTORY // on amd64
+	switch call := c.Call(); call.Number {
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2:
+		return c.openFlags(call)&notForContent == 0
+	case oldOpen:
+		return runtime.GOARCH == "amd64" && call.Args[1]&notForContent == 0
+	default:
+		return runtime.GOARCH == "amd64" && call.Number == oldCreat
+	}
+}
+
 // openFlags returns 0 for a call that opens nothing.
 func (c Thread) openFlags(call SystemCall) (flags uint64) {
 	switch call.Number {
