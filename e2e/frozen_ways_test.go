@@ -63,11 +63,16 @@ func TestAFrozenVenvKeepsItsBaseThoughItIsMadeAnewOnTheSystemsPython(t *testing.
 	c := asFreezer(t, `base one 1; venv ~/one/bin/python3
 held a <<<'try -- srun python -c "import release; print(release.version)"'
 held b <<<'try -- srun python -c "import release; print(release.version)"'
-record=$(squeue --noheader --name=b.sh --format=%k | cut -d: -f2)
-python -c 'import json, sys; r = json.load(open(sys.argv[1])); r.pop("Outline", 0); r.pop("Linked", 0); r["Editables"] = {}; json.dump(r, open(sys.argv[1], "w"))' $record # as earlier releases wrote it
+base two 2; ln -s one ~/python; venv ~/python/bin/python3
+held c <<<'try -- srun python -c "import release; print(release.version)"'
+ln -sfn two ~/python
+for record in $(squeue --noheader --name=b.sh,c.sh --format=%k | cut -d: -f2); do
+	`+systemPython+` -c 'import json, sys; r = json.load(open(sys.argv[1])); r.pop("Outline", 0); r.pop("Linked", 0); r["Editables"] = {}; json.dump(r, open(sys.argv[1], "w"))' $record # as earlier releases wrote it
+done
 venv `+systemPython+`; echo 'version = 22' >~/one/lib/$python/release.py
 release`)
-	assert.Equal(t, "1\n1\n", c.stdout, c.stderr)
+	assert.Equal(t, "1\n1\nrefused\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "not the base that was frozen")
 }
 
 func TestCondasBaseIsNotSaidToHaveChangedUntilItHas(t *testing.T) {

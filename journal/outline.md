@@ -36,3 +36,21 @@ A library that is opened by `dlopen` through an RPATH is not listed.
 With frozen code and a working directory on storage, a command passes if it is an interpreter with a script, a script whose `#!` line names no shell, or a compiled program.
 Wrappers are compiled programs too, so each argument that names a program is checked as a command. `make` and its like show nothing on their lines, and so still need a list.
 The price is that a plain argument which is a program's name, as in `fit --env conda`, is refused. `--env=conda` is not.
+
+## A watch on live files
+
+No rule foresees a program that [adds the working directory to `sys.path`](bugs/program-adds-working-directory.md). In 978b4c6a the launcher watched the live trees by inotify, and failed a job if its machine read a frozen file that had changed.
+`internal/launch/twin/trial.sh` in that commit edits a module while the job waits. Each row had the same result in three runs with the watch, and was run once without.
+
+| the rank | runs | exit with the watch | without |
+|---|---|---|---|
+| adds the working directory | the edited module | 1 | 0 |
+| only imports the module | the frozen one | 0 | 0 |
+| also records `git diff` | the frozen one | **1** | 0 |
+| runs while another Python on its node imports the module | the frozen one | **1** | 0 |
+
+inotify does not say who has read a file, and `git diff` is the rank's own child anyway. So the watch was removed.
+
+## Sizes
+
+A conda environment with pandas, of 12,316 files, has a record of 12 kB. With real uv and `--link-mode=symlink`, the 748 files of two packages went into one snapshot, and the job ran after `uv cache clean`.

@@ -236,10 +236,22 @@ func (f *jobFlags) checkInstalls(spec *job.Spec, saved image.Info, files *storag
 	for _, name := range strings.Fields("PYTHONPATH R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB") {
 		searched = append(searched, filepath.SplitList(os.Getenv(name))...)
 	}
+	list := func(dir string) item.Listing {
+		return slices.DeleteFunc(files.List(dir), func(n item.Name) bool { return slices.Contains(f.frozen.Live, filepath.Join(dir, n.Name)) }) // which the snapshot lacks
+	}
 	changed, _ := timed.Call(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
-		return saved.Installed(used, searched, func(dir string) item.Listing {
-			return slices.DeleteFunc(files.List(dir), func(n item.Name) bool { return slices.Contains(f.frozen.Live, filepath.Join(dir, n.Name)) }) // which the snapshot lacks
-		}), nil
+		if dir := saved.Installed(used, searched, list); dir != "" || spec.MaxFetches == 1 {
+			return dir, nil
+		}
+		return saved.InstalledApart(list, func() (*image.File, error) { // a snapshot that cannot be read fails the job by itself
+			version := spec.Snapshots[slices.Index(spec.SavedDirs, saved.Dir)]
+			counted, err := files.Open(version) // as one of its fetches
+			if err != nil {
+				return nil, err
+			}
+			defer counted.Close()
+			return image.OpenFile(version)
+		})
 	})
 	holds := func(e job.Environment) bool { return job.Holds(saved.Dir, e.Dirs...) }
 	switch {

@@ -75,6 +75,31 @@ func (i Info) Installed(used, searched []string, list func(dir string) item.List
 	return ""
 }
 
+// InstalledApart is Installed for the directories of packages that the header has a fingerprint of, and that only the manifest
+// leads to. It calls open only if there are any, since the job will read the manifest too.
+func (i Info) InstalledApart(list func(dir string) item.Listing, open func() (*File, error)) (string, error) {
+	if 1+strings.Count(i.marks.Shallowest, "\x00")+len(i.alike(list)) >= len(i.marks.Packages)/(2*sumLength) {
+		return "", nil
+	}
+	f, err := open()
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	for dirs := []*node{f.node(0, nil)}; len(dirs) > 0; dirs = dirs[1:] {
+		dir := dirs[0].path()
+		if i.fingerprintOf(dir) != "" && i.changed(dir, list) {
+			return dir, nil
+		}
+		for child, end := f.manifest.Children(dirs[0].number); child < end; child++ {
+			if f.manifest.Record(child).Entry.IsDir() {
+				dirs = append(dirs, f.node(child, dirs[0]))
+			}
+		}
+	}
+	return "", nil
+}
+
 // alike returns directories of packages that the header has a fingerprint of, but no room to name.
 // It finds those whose path differs from a named one in a single name.
 func (i Info) alike(list func(dir string) item.Listing) []string {

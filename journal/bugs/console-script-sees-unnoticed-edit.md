@@ -1,6 +1,6 @@
 # Where only the prefix serves an environment's snapshot, a rank's child runs code that was edited after the save
 
-Case: `console-script-sees-unnoticed-edit`. Section: 12. Status: limit.
+Case: `console-script-sees-unnoticed-edit`. Section: 12. Status: open.
 
 **Found by** the developer (a model) of [the rule for namespaces](../who-enters-a-namespace.md), of which it is the cost.
 
@@ -9,10 +9,12 @@ The same holds for any ordinary path that a rank builds for itself, and for what
 
 **Cause.** The script's `#!` line names the environment's Python by its ordinary path, and the kernel opens that on storage.
 
-**What is done.** A console script that is the rank's own command runs the snapshot's code. So does one that a rank starts by name: [a stand-in](../submit.md#commands-that-a-rank-starts) comes before it on `PATH`.
+**What is done.** A console script that is the rank's own command runs the snapshot's code. So does one that a rank starts by name: `execve` is led to [a starter](../starters.md).
 The script of this case now starts its child by the full path, which still shows the bug. The launch is refused if packages have come or gone since the save, or if the command leads to the tree without the prefix. With `--snapshot`, it always says that the ordinary path stays live. A job from `treecache submit` is told of such an install, and is not refused.
 
-**Why the rest is a limit.** Only a mount changes where an absolute path leads, and that takes the [user namespace](userns.md) which this launch exists to avoid. The other ways were reasoned through, and not built:
+**Tried and failed.** [A watch on the live files](../outline.md#a-watch-on-live-files) was built in 978b4c6a, and removed. It fails right jobs, so it was not extended to `--snapshot`.
+
+**Why the rest is hard.** Only a mount changes where an absolute path leads, and that takes the [user namespace](userns.md) which this launch exists to avoid. The other ways were reasoned through, and not built:
 
 | way | why not |
 |---|---|

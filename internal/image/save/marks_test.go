@@ -1,6 +1,7 @@
 package save
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"testing"
@@ -40,5 +41,43 @@ func TestAnInstallIsSeenInAnEnvironmentThatLiesApartFromManyOthers(t *testing.T)
 			return list(listed)
 		}
 		require.Equal(t, s.at(dir), saved.Installed(nil, nil, upgraded))
+	}
+}
+
+func TestAnInstallIsSeenInAnEnvironmentThatOnlyTheManifestNames(t *testing.T) {
+	for _, count := range []int{5, 40} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			files := map[string][]byte{}
+			packagesOf := func(env int) string { return fmt.Sprintf("part%d/env%[1]d/lib/python3.11/site-packages", env) }
+			for env := range count {
+				files[packagesOf(env)+"/model-1"] = nil
+			}
+			s := newSite(t, files)
+			s.save()
+			saved, err := image.Describe(s.out)
+			require.NoError(t, err)
+			for env := range count + 1 { // the last is in no snapshot
+				list := func(dir string) (names item.Listing) {
+					entries, _ := os.ReadDir(dir)
+					for _, e := range entries {
+						names = append(names, item.Name{Name: e.Name()})
+					}
+					if dir == s.at(packagesOf(env)) {
+						names = append(names, item.Name{Name: "added"})
+					}
+					return names
+				}
+				apart, err := saved.InstalledApart(list, func() (*image.File, error) {
+					require.Equal(t, 40, count, "the header names them all")
+					return image.OpenFile(s.out)
+				})
+				require.NoError(t, err)
+				if found := cmp.Or(saved.Installed(nil, nil, list), apart); env < count {
+					require.Equal(t, s.at(packagesOf(env)), found)
+				} else {
+					require.Empty(t, found)
+				}
+			}
+		})
 	}
 }

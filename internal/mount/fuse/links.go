@@ -57,6 +57,9 @@ type retargeted struct {
 
 func (r retargeted) Entry() item.Entry {
 	e := r.Node.Entry()
+	if script, ok := r.Node.(view.Startable); ok { // which a new mount process has found for the kernel's symlink
+		e = script.Starter.Entry()
+	}
 	e.Target, e.Shared = r.target, r.shared
 	return e
 }
