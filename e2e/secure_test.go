@@ -72,7 +72,7 @@ func TestASecuredEnvironmentOutlastsItsLaunchMemory(t *testing.T) {
 	time.Sleep(storage.Settling + time.Second) // no newer file is remembered
 	env := mountStandin(t, serveStandin(t, standin.Config{Dir: disk}), "all") + "/env"
 	launch := func(command ...string) *process {
-		return startProgram(t, "env", append([]string{"TREECACHE_LOG=info", "TREECACHE_MEMORY="+memory, "TREECACHE_MEMORY_SIZE=64MiB", treecachePath, "local", "--nodes", "1",
+		return startProgram(t, "env", append([]string{"TREECACHE_LOG=info", "TREECACHE_MEMORY=" + memory, "TREECACHE_MEMORY_SIZE=64MiB", treecachePath, "local", "--nodes", "1",
 			"--cache-size", "256MiB", "--secure-after", "1s", "--software", env, "--in-place", env, "--"}, command...)...)
 	}
 	launch("cksum", env+"/lib/table").wait(t).ok(t)
