@@ -1,6 +1,7 @@
 package procfs
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"testing"
@@ -84,4 +85,10 @@ func TestAThreadThatIsSlowToFallAsleepIsNotTakenForAHiddenOne(t *testing.T) {
 		assert.Equal(t, UnknownCall, callOnceAsleep(starved, Patience).Number)
 		assert.Equal(t, 257, callOnceAsleep(starved, 25*time.Second).Number)
 	})
+}
+
+func TestAWorkerOfIOUringIsNotTakenToBeInItsMakersCall(t *testing.T) {
+	openat := fmt.Sprint(unix.SYS_OPENAT, " 0xffffff9c 0x7000 0x0 0x0 0x0 0x0 ")
+	assert.True(t, ParseCall(openat+"0x7ffc0000 0x401000\n").NamesPath())
+	assert.False(t, ParseCall(openat+"0x0 0x0\n").NamesPath())
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -106,6 +107,10 @@ func (c Thread) Glance() SystemCall {
 
 // ParseCall parses the text of a syscall file.
 func ParseCall(text string) SystemCall {
+	// A worker of io_uring has no stack or code, and the registers of whichever call its maker was in.
+	if strings.HasSuffix(text, " 0x0 0x0\n") {
+		return SystemCall{Number: unix.SYS_IO_URING_ENTER}
+	}
 	s := SystemCall{Number: UnknownCall}
 	_, _ = fmt.Sscan(text, &s.Number, &s.Args[0], &s.Args[1], &s.Args[2], &s.Args[3], &s.Args[4], &s.Args[5]) // as many as there are
 	return s
