@@ -13,6 +13,9 @@ import (
 // entrustFor is how long the root waits for a replica before it keeps an item itself.
 const entrustFor = 10 * health.Doubt
 
+// crowdedFor is how long a job that has room counts as crowded, after an item has had to force its way in.
+const crowdedFor = 3 * health.Doubt
+
 // Terms say how a new item is to be kept.
 type Terms struct {
 	protocol.Worth
@@ -81,7 +84,9 @@ func (k *Replica) entrust(t *trust, lost int) {
 	k.unconfirmed[path[0]] += m.Size
 	k.forward(m, path, func(o call.Outcome, body []byte) {
 		k.unconfirmed[path[0]] -= m.Size
-		k.Crowded = k.Crowded || protocol.ReadPlaced(body, k.Topology.Nodes()).Forced
+		if protocol.ReadPlaced(body, k.Topology.Nodes()).Forced {
+			k.Crowded, k.crowdedUntil = true, k.Health.Now()+crowdedFor
+		}
 		if o == call.Lost && k.entrusted.Get(t) != nil {
 			t.offer.Rest = t.offer.Rest[1:]
 			k.entrust(t, lost+1)

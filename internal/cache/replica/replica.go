@@ -73,10 +73,12 @@ type Replica struct {
 	Config
 	// Leading says that this node is the root.
 	Leading bool
-	// Crowded says that a replica has told this root that all of an item's replicas were full.
-	Crowded bool
-	room    room
-	mending mending
+	// Crowded says that a replica has told this root that all of an item's replicas were full. In a job that
+	// is Roomy that lasts only until crowdedUntil, since a disk that stalls is full for a while too.
+	Crowded      bool
+	crowdedUntil health.Beats
+	room         room
+	mending      mending
 	// full holds the least size for which a replica has had no room since the last patrol.
 	full map[refusal]int
 	// backlog is the weight of the fresh copies that this node has been offered, and has yet to answer for.
@@ -173,11 +175,14 @@ func (k *Replica) Tick() {
 	for t := k.entrusted.Oldest(); t != nil && k.hasExpired(t); t = k.entrusted.Oldest() {
 		k.settle(t, false)
 	}
+	if k.crowdedUntil > 0 && k.Health.Now() >= k.crowdedUntil && k.Roomy() {
+		k.Crowded = false
+	}
 	k.tickMending()
 }
 
 // Busy reports whether the Replica needs ticks.
 func (k *Replica) Busy() bool {
 	m := &k.mending
-	return k.entrusted.Len() > 0 || m.due || len(m.sweeps) > 0 || m.todo.Len() > 0 || m.declined.Len() > 0 || k.Health.Now() < max(m.againAt, k.declineUntil)
+	return k.entrusted.Len() > 0 || m.due || len(m.sweeps) > 0 || m.todo.Len() > 0 || m.declined.Len() > 0 || k.Health.Now() < max(m.againAt, k.declineUntil, k.crowdedUntil)
 }

@@ -10,13 +10,15 @@ import (
 
 // A cache models the store: it evicts the oldest copy in transit.
 type cache struct {
-	node    *node
-	size    int64
-	crowded bool
-	copies  map[item.ID]*cached // nil for an item that was evicted
-	marks   map[item.ID]store.Marks
-	classes [store.Last + 1]ordered.Map[item.ID, *cached]
-	bytes   [store.Last + 1]int64
+	// refusing says that it keeps nothing more, as when its disk has stalled.
+	refusing bool
+	node     *node
+	size     int64
+	crowded  bool
+	copies   map[item.ID]*cached // nil for an item that was evicted
+	marks    map[item.ID]store.Marks
+	classes  [store.Last + 1]ordered.Map[item.ID, *cached]
+	bytes    [store.Last + 1]int64
 }
 
 type cached struct {
@@ -149,7 +151,7 @@ func (c *cache) Mark(id item.ID, marks store.Marks) {
 }
 
 func (c *cache) Keep(id item.ID, done func(bool)) {
-	c.node.later(0, func() { done(c.setClass(id, store.Last)) })
+	c.node.later(0, func() { done(!c.refusing && c.setClass(id, store.Last)) })
 }
 
 func (c *cache) setClass(id item.ID, class store.Class) bool {

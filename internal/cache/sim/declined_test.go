@@ -72,4 +72,19 @@ func TestNoFirstCopyGivesWayWhileReplicasThatAreBusyHaveRoom(t *testing.T) {
 	w.wait(3 * health.ShunFor.Duration())
 	require.Zero(t, w.unkept(input))
 	require.False(t, w.leader.core.Replica.Crowded)
+	for _, n := range w.all {
+		require.False(t, n.cache.crowded, "a copy has forced its way in")
+	}
+}
+
+func TestAJobWithRoomCountsAsCrowdedOnlyWhileItsDiskIsStalled(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 1, cache: 128 * MiB})
+	w.leader.cache.refusing = true
+	w.leader.read(w.files("input", 8, item.ChunkSize), readPattern{})
+	w.finish()
+	require.True(t, w.leader.core.Replica.Crowded)
+	w.leader.cache.refusing = false
+	w.wait(10 * time.Second)
+	require.False(t, w.leader.core.Replica.Crowded)
 }
