@@ -29,7 +29,7 @@ type Answer struct {
 }
 
 // A Refusal is the error for an answer whose Errno is set. It matches its
-// Errno under errors.Is. Only a Refusal may reach a rank as anything but EIO.
+// Errno under errors.Is. Only a Refusal or ErrChanged may reach a rank as anything but EIO.
 type Refusal struct {
 	Errno  syscall.Errno
 	Reason string
@@ -46,6 +46,9 @@ var ErrSpent = errors.New("no node has it any more")
 
 // ErrOutOfReach is in the failure of an item that has no fetch left, but that a silent node may still have. It is worth asking again.
 var ErrOutOfReach = errors.New("only a silent node may still have it")
+
+// ErrChanged is in the failure of an item that has changed on storage, but that a silent node may still have. Ranks get ESTALE for it.
+var ErrChanged = errors.New("storage no longer has it, and a silent node may")
 
 // IsRefusal reports whether err is the snapshot's answer, and not a passing failure.
 func IsRefusal(err error) bool {

@@ -66,7 +66,13 @@ func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, foun
 		case waitsForPiece:
 		case r.Ledger.Fetches(r.id(around)) > 0: // or is being fetched
 			r.awaitCopy(ctx, around)
-			if f.urgency == item.Demand && r.left(f.key) <= 0 && !r.Cache.Has(around) { // no fetch can make up for a hasty look
+			switch refusal, changed := r.change(around); { // no fetch can make up for a hasty look
+			case r.Cache.Has(around):
+			case changed:
+				if _, err := r.seekUnchanged(around, f.urgency, refusal); err != nil {
+					return answer, false, err
+				}
+			case f.urgency == item.Demand && r.left(f.key) <= 0:
 				r.Peers.Search(r.ctx, around, r.budget(around))
 			}
 			answer, found = r.Cache.ReadPart(around, f.key)

@@ -22,6 +22,12 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 	if f.seen == 0 || f.seen == 1 && f.readerIsLate {
 		return false, nil
 	}
+	if refusal, changed := r.change(f.key); changed {
+		if found, err = r.seekUnchanged(f.key, f.urgency, refusal); found || err != nil || isRange(f.key) { // a range may yet be made from others
+			return found, err
+		}
+		return true, r.publishFinal(f.key, refusal)
+	}
 	budget := r.budget(f.key)
 	if budget.Left > 1 || r.unwanted(f) { // little is at stake, so only its replicas are asked
 		return r.Peers.Recover(r.ctx, f.key, budget), nil
@@ -37,10 +43,11 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 		if !r.Ledger.Leading() { // or the next root would wait for this fetch, as for a late read
 			return false, ledger.ErrNotLeader
 		}
-		if lasts := r.silenceLasts(silent, began); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
+		// After so long, ranks had better have an item's last fetch than wait. A large job nearly always has a node down.
+		if lasts := r.silenceSoFar(silent, began) > r.Spec.Patience()*2/5; silent == 0 || budget.Left > 0 && (canKeep || lasts) {
 			return false, nil
 		}
-		why := fmt.Sprintf("%d of %d nodes are lost or cut off", silent, len(r.Spec.Nodes))
+		why := r.describeSilence(silent)
 		// A saved snapshot's reader may have the file from storage instead, so whether to wait is left to it.
 		if budget.Left <= 0 && isRange(f.key) && slices.Contains(r.Spec.Snapshots, f.key.Path) && r.Peers.Crowded() {
 			return false, fmt.Errorf("%v has been fetched from storage %d times, and %w: %s", f.key, f.seen, item.ErrOutOfReach, why)
@@ -57,12 +64,15 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 // A silence is an unbroken run of searches that have found nodes silent.
 type silence struct{ since, until time.Time }
 
-// silenceLasts is told how many nodes a search has found silent, and when it began. It reports whether that has gone
-// on for so long that ranks had better have an item's last fetch than wait. A large job nearly always has a node down.
-func (r *Root) silenceLasts(silent int, began time.Time) bool {
+func (r *Root) describeSilence(silent int) string {
+	return fmt.Sprintf("%d of %d nodes are lost or cut off", silent, len(r.Spec.Nodes))
+}
+
+// silenceSoFar is told how many nodes a search has found silent, and when it began. It returns how long that has gone on.
+func (r *Root) silenceSoFar(silent int, began time.Time) time.Duration {
 	if silent == 0 {
 		r.silence.Store(nil)
-		return false
+		return 0
 	}
 	now := r.Scheduler.Now()
 	run := silence{now, now}
@@ -71,7 +81,7 @@ func (r *Root) silenceLasts(silent int, began time.Time) bool {
 		run.since = before.since
 	}
 	r.silence.Store(&run)
-	return now.Sub(run.since) > r.Spec.Patience()*2/5
+	return now.Sub(run.since)
 }
 
 // noteRefetch counts a fetch that was not an item's first. If lack of room is the cause, it

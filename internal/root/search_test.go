@@ -15,7 +15,7 @@ func TestTwoPartitionsAreNotTakenForOneLongSilence(t *testing.T) {
 		r := &Root{Config: Config{Spec: &job.Spec{}, Scheduler: Goroutines{}}}
 		searchFor := func(seconds int) (lasts bool) {
 			for range seconds {
-				lasts = r.silenceLasts(4, time.Now())
+				lasts = r.silenceSoFar(4, time.Now()) > r.Spec.Patience()*2/5
 				time.Sleep(searchEvery)
 			}
 			return lasts

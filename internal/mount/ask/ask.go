@@ -80,5 +80,8 @@ func Errno(err error) syscall.Errno {
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 		return refusal.Errno
 	}
+	if errors.Is(err, item.ErrChanged) {
+		return syscall.ESTALE
+	}
 	return syscall.EIO
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/cache/protocol"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/deadline"
@@ -55,10 +56,11 @@ func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
 
 func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 	for err, want := range map[error]fuse.Status{
-		item.ErrMissing:                         fuse.OK,
-		&item.Refusal{Errno: syscall.ESTALE}:    fuse.Status(syscall.ESTALE),
-		fmt.Errorf("dial: %w", syscall.ENOENT):  fuse.EIO,
-		fmt.Errorf("signal: %w", syscall.EINTR): fuse.EIO,
+		item.ErrMissing:                                 fuse.OK,
+		&item.Refusal{Errno: syscall.ESTALE}:            fuse.Status(syscall.ESTALE),
+		&protocol.Fail{Reason: item.ErrChanged.Error()}: fuse.Status(syscall.ESTALE),
+		fmt.Errorf("dial: %w", syscall.ENOENT):          fuse.EIO,
+		fmt.Errorf("signal: %w", syscall.EINTR):         fuse.EIO,
 	} {
 		fs := fileSystemOf(&stub{fail: func(context.Context) error { return err }})
 		out, code := lookup(fs, "x")
