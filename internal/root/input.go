@@ -59,14 +59,12 @@ func (w *walk) isHeadStart(key item.Key) bool {
 }
 
 // inputs returns the real paths of what the user named, but for software, of which
-// all ranks read the same small part. Saved input stands as its snapshot's file.
+// all ranks read the same small part. Input may lie among the job's own code. Saved input stands as its snapshot's file.
 func (r *Root) inputs() (paths []string) {
 	for _, name := range r.Spec.Paths {
 		p, d, err := r.resolveLive(name)
-		if err != nil || slices.ContainsFunc(r.Spec.Software, func(top string) bool { return job.Within(p, top) }) {
-			continue
-		}
-		if !d.has("conda-meta") && !d.has("pyvenv.cfg") {
+		holds := func(e job.Environment) bool { return job.WithinAny(p, e.Dirs) }
+		if err == nil && !isEnvironment(d.names) && !slices.Contains(r.Spec.Software, p) && !slices.ContainsFunc(r.Spec.Environments, holds) {
 			paths = append(paths, p)
 		}
 	}
