@@ -21,8 +21,8 @@ func changeOf(key item.Key) item.Key {
 }
 
 // mayHideCopy reports whether storage's answer says that content has changed which the job has fetched before.
-func (r *Root) mayHideCopy(key item.Key, answer item.Answer) bool {
-	return answer.Errno == syscall.ESTALE && (isRange(key) || key.Kind == item.KindEntry) && r.Ledger.Fetches(r.id(key))+r.overlapping(key) > 1
+func (r *Root) mayHideCopy(f *fetch, answer item.Answer) bool {
+	return answer.Errno == syscall.ESTALE && (isRange(f.key) || f.key.Kind == item.KindEntry) && f.seen+r.overlapping(f.key) > 0
 }
 
 // noteChange logs such an answer, and has its fetch look again.

@@ -121,7 +121,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 	if found, err := r.fromOtherItem(ctx, f); found || err != nil {
 		return err
 	}
-	if refusal, ok := r.Ledger.Get(r.id(refusalOf(f.key.Path))); ok && isRange(f.key) {
+	if refusal, ok := r.Ledger.Get(r.id(changeOf(f.key))); ok {
 		return r.cachePublished(f.key, refusal)
 	}
 	return r.fromStorage(ctx, f)
@@ -230,6 +230,9 @@ func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
 	}
 	if f.turn != nil {
 		f.turn.leave() // storage need not idle while the ledger commits
+	}
+	if r.mayHideCopy(f, answer) {
+		return r.noteChange(key, answer)
 	}
 	return r.publish(key, answer)
 }

@@ -42,17 +42,9 @@ func (f *fetch) belongsInLedger(key item.Key, answer item.Answer) bool {
 	return !isRange(key) || answer.Errno != 0
 }
 
-// publish is publishFinal, unless the answer could hide a copy that the job has.
-func (r *Root) publish(key item.Key, answer item.Answer) error {
-	if r.mayHideCopy(key, answer) {
-		return r.noteChange(key, answer)
-	}
-	return r.publishFinal(key, answer)
-}
-
-// publishFinal logs an answer and caches it. One that says that names are missing is committed
+// publish logs an answer and caches it. One that says that names are missing is committed
 // before any rank sees it, and an earlier root's wins: promise 4 allows no second opinion.
-func (r *Root) publishFinal(key item.Key, answer item.Answer) (err error) {
+func (r *Root) publish(key item.Key, answer item.Answer) (err error) {
 	id, value := r.id(key), encodePublished(answer)
 	if isRange(key) {
 		id = r.id(refusalOf(key.Path))

@@ -23,10 +23,7 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 		return false, nil
 	}
 	if refusal, changed := r.change(f.key); changed {
-		if found, err = r.seekUnchanged(f.key, f.urgency, refusal); found || err != nil || isRange(f.key) { // a range may yet be made from others
-			return found, err
-		}
-		return true, r.publishFinal(f.key, refusal)
+		return r.seekUnchanged(f.key, f.urgency, refusal)
 	}
 	budget := r.budget(f.key)
 	if budget.Left > 1 || r.unwanted(f) { // little is at stake, so only its replicas are asked
