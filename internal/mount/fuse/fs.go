@@ -203,7 +203,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 	w, n := fs.begin(in)
 	target := fs.target(item.Entry{Target: n.link.target, Shared: n.link.shared})
 	if len(target) >= unix.PathMax {
-		return nil, fs.fail(w, &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+		return nil, fs.fail(w, &item.Refusal{Errno: syscall.EIO, Reason: "the link's target is too long with the prefix; use this path without the cache"})
 	}
 	return []byte(target), fuse.OK
 }

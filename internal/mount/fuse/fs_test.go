@@ -3,6 +3,7 @@ package fuse
 import (
 	"context"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -203,6 +204,14 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 		assert.Equal(t, want, string(target))
 		assert.EqualValues(t, len(want), out.Size)
 	}
+}
+
+func TestALinkThatIsTooLongWithThePrefixDoesNotPassForStoragesAnswer(t *testing.T) {
+	link := item.Entry{Mode: syscall.S_IFLNK, Shared: true, Target: strings.Repeat("/t", 2045)}
+	fs := fileSystemOf(&stub{children: map[string]*stub{"l": {entry: link}}})
+	out, _ := lookup(fs, "l")
+	_, code := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+	assert.Equal(t, fuse.EIO, code)
 }
 
 func (*stub) List(context.Context) (item.Listing, error) { return nil, nil }
