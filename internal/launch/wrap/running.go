@@ -30,7 +30,7 @@ func Running() (c Cache, ok bool) {
 	if description == "" && os.Getenv("SLURM_JOB_NODELIST")+os.Getenv("PBS_NODEFILE") == "" {
 		return runningOnSitePrefix()
 	}
-	if json.Unmarshal([]byte(description), &c) != nil || c.Job != SchedulersJob() {
+	if json.Unmarshal([]byte(description), &c) != nil || c.startedIn() != SchedulersJob() {
 		return c, false
 	}
 	if c.locate() {
@@ -38,6 +38,16 @@ func Running() (c Cache, ok bool) {
 	}
 	c.lacking = !c.wasStopped()
 	return c, c.lacking
+}
+
+// startedIn returns the scheduler's job that started c. Early builds did not say, but their launcher's own variables do.
+func (c Cache) startedIn() string {
+	if c.Machine == "" && c.Job == "" {
+		if pid, err := scratch.Owner(c.LauncherDir()); err == nil {
+			return job.SchedulersJob(procfs.EnvironOf(pid))
+		}
+	}
+	return c.Job
 }
 
 // wasStopped is for a machine where locate has found nothing. That proves it only on the launcher's own.
