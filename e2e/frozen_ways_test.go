@@ -113,7 +113,7 @@ link call -shared -fPIC -Wl,--no-as-needed -L ~/env/lib -lsolver -Wl,-rpath,$HOM
 echo "import ctypes, os, sys; ctypes.CDLL(sys.prefix + '/lib/$python/site-packages/native.so').call(); os.system(sys.argv[1] if sys.argv[1:] else '')" >train.py
 held a <<END
 try -- srun python train.py
-try -- srun python train.py 'touch ../env/lib/libdeep.so'
+try -- srun python train.py 'touch ~/env/lib/libdeep.so'
 try -- srun python train.py
 try --in-place ~/env -- srun python train.py
 END

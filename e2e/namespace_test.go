@@ -63,6 +63,23 @@ $tc run -q --snapshot env.snap --in-place env -- greet`)
 	assert.Regexp(t, `site-packages" changed after the save.*to save again: .*\nTo keep the saved code, add --in-place`, r.stderr)
 }
 
+func TestByThePrefixAloneListsPatternsAndVariablesGetTheSnapshotOrAreRefused(t *testing.T) {
+	r := besideSavedVenv(t, ownGroups, `echo live >data/f; echo live >data/g
+printf '#!/bin/sh\nexec "$@"\n' >wrapper; chmod +x wrapper
+echo 'import glob, os, sys; print(*(open(f).read().strip() for p in (sys.argv + [os.getenv("DATA")])[1].split(",") for f in glob.glob(p)))' >show.py
+run="$tc run -q --snapshot data.snap --path data --"
+$run /usr/bin/python3 show.py "./data/*,$PWD/link/f"
+DATA=./link/f,$PWD/data/f $run ./wrapper /usr/bin/python3 show.py
+DATA=link/f $run /usr/bin/python3 show.py || echo bare variable refused
+$run sh -c "cat $PWD/data/f" || echo shell refused
+eval "$($tc start -q --snapshot data.snap --path data)"
+DATA=$PWD/link/f $tc run -- /usr/bin/python3 show.py || echo new name refused
+$tc stop`)
+	assert.Equal(t, "saved saved\nsaved saved\nbare variable refused\nshell refused\nnew name refused\n", r.ok(t))
+	assert.Contains(t, r.stderr, `"link/f" leads there without {treecache}`)
+	assert.Contains(t, r.stderr, `/link" leads to live storage`)
+}
+
 func TestAStepOrAPlannedRankThatWouldReadASavedTreeLiveIsRefused(t *testing.T) {
 	r := besideSavedVenv(t, ownGroups, `echo live >data/f; echo 127.0.0.1 >hosts
 try() { "$@" cat $PWD/data/f; "$@" cat $PWD/link/f || echo refused; }

@@ -154,6 +154,15 @@ func TestAStepThatWouldReadASavedTreeLiveIsRefused(t *testing.T) {
 		"python --in=../near":          "../near",
 		"env PYTHONPATH=@/near python": "@/near",
 		"./go":                         "@/conda/bin",
+
+		"python --in=@/data/a,../data/*.txt -I@/data":    "",
+		"env A=@/data B=../data SLURM_JOB_NAME=x python": "",
+		"python --in=@/data/a,@/near/a":                  "@/near/a",
+		"python --set=in=x/../../data/a":                 "x/../../data/a",
+		"python @/dat?/*.txt":                            "@/dat?/*.txt",
+		"env DATA=@/near/a python":                       "@/near",
+		"env DATA=../near python":                        "@/near",
+		"env DATA=x/../../data python":                   "x/../../data",
 	} {
 		err := found.Installed.CheckSaved(Search{Command: words(top, command), Environ: words(top, active), WorkDir: top + "/work"})
 		if missed == "" {

@@ -156,7 +156,7 @@ func (m *relocator) command(words []string) []string {
 		if i < p.At { // as in `env PYTHONPATH=/src python`
 			words[i] = m.setting(word)
 		} else if i > p.At {
-			words[i] = m.saved(word)
+			words[i] = m.ArgumentWithPrefix(word, m.workDir, m.prefix, p)
 		}
 	}
 	if p.Script > 0 {
@@ -211,59 +211,22 @@ func (m *relocator) code(name string) string {
 	return name
 }
 
-// saved relocates a path, which may follow an equals sign, if it leads into one of m.Saved.
-func (m *relocator) saved(word string) string {
-	at := 0
-	if !filepath.IsAbs(word) && !job.FromWorkDir.MatchString(word) {
-		at = strings.Index(word, "=") + 1
-	}
-	whole := m.spelledOut(word[at:])
-	if path := filepath.Clean(whole); job.WithinAny(path, m.Saved) && m.Relocates(path, m.program) && word[:at] != "PWD=" {
-		return word[:at] + m.prefix + m.Entrance(whole)
-	}
-	return word
-}
-
-// spelledOut makes a path of job.FromWorkDir absolute, if it leads to something saved, in a tree that the rank does not work in.
-func (m *relocator) spelledOut(word string) string {
-	start := job.FromWorkDir.FindString(word)
-	whole := strings.TrimSuffix(filepath.Join(m.workDir, start), "/") + "/" + word[len(start):]
-	enters := func(tree string) bool { return job.Within(filepath.Clean(whole), tree) && !job.Within(m.workDir, tree) }
-	if start == "" || !slices.ContainsFunc(m.Saved, enters) {
-		return word
-	}
-	if _, err := os.Lstat(m.prefix + whole); errors.Is(err, fs.ErrNotExist) { // it may be output
-		return word
-	}
-	return whole
-}
-
-// listEntry matches each path in a list or a URL, and preloadEntry each in job.PreloadVariable.
-var listEntry, preloadEntry = regexp.MustCompile(`(^|[:,;]|file://)(/[^/:,;][^:,;]*)`), regexp.MustCompile(`(^|[: ])(/[^: ]*)`)
-
-// entries relocates each path in a variable's value that leads into one of m.Saved, and each library that is to be preloaded.
-func (m *relocator) entries(name, value string) string {
-	entry := listEntry
-	if name == job.PreloadVariable {
-		entry = preloadEntry
-	}
-	return entry.ReplaceAllStringFunc(value, func(match string) string {
-		parts := entry.FindStringSubmatch(match)
-		if name == job.PreloadVariable && !job.WithinAny(filepath.Clean(parts[2]), m.Saved) {
-			return parts[1] + m.code(parts[2])
-		}
-		return parts[1] + m.saved(parts[2])
-	})
-}
+// preloaded matches each absolute path in job.PreloadVariable, as its second group.
+var preloaded = regexp.MustCompile(`(^|[: ])(/[^: ]*)`)
 
 // setting relocates NAME=value.
 func (m *relocator) setting(setting string) string {
 	name, value, ok := strings.Cut(setting, "=")
 	switch {
 	case !ok || name == "PWD":
-		return m.saved(setting)
+		return setting
+	case name == job.PreloadVariable:
+		return name + "=" + preloaded.ReplaceAllStringFunc(m.WithPrefix(value, m.workDir, m.prefix), func(match string) string {
+			parts := preloaded.FindStringSubmatch(match)
+			return parts[1] + m.code(parts[2])
+		})
 	case !slices.Contains(job.SearchPaths, name):
-		return name + "=" + m.entries(name, strings.TrimPrefix(m.saved(setting), name+"="))
+		return name + "=" + m.WithPrefix(value, m.workDir, m.prefix)
 	}
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {

@@ -1,0 +1,30 @@
+# Paths in arguments and variables
+
+**Problem.** Where only the prefix serves a snapshot, its ordinary path is live. The rank added the prefix by one piece of code, and the launch foretold that by another.
+A tester found three gaps between them: [patterns](bugs/snapshot-pattern-argument-reads-live.md), [lists](bugs/snapshot-list-argument-mixes-versions.md) and [variables](bugs/snapshot-variable-behind-wrapper-is-live.md).
+
+## The rule
+
+A word that names such a tree gets the saved tree, or the launch is refused.
+
+1. `Relocation.WithPrefix` finds each path that begins with `/`, `./` or `../`, at the start of a word or after a separator, a quote, `file://` or an option such as `-I`. Those that lead into the tree gain the prefix.
+2. The launch runs that same code, and then follows whatever is left: the word's value, its other paths, and entries with a slash. One that leads there refuses the launch.
+
+A shell script's arguments still gain nothing, and so are refused. Its variables do gain it.
+
+## Options
+
+| option | result |
+|---|---|
+| refuse every word that holds the tree's path | Not built. `OLDPWD`, `CFLAGS` and a prompt would stop right jobs, where the prefix does them no harm. |
+| keep `./data/new` as it is, since it may be output | That was the bug. A pattern, a stem and a file that came after the save all look like output. |
+| take every variable for a relative path | Not built. A job is often named after its data set, and `SLURM_JOB_NAME` would refuse it. `notTyped` lists what is passed over. |
+| have each rank follow its variables' symlinks | Not built. It would cost storage about 50 lookups a rank. The launcher does it, once for each step. |
+
+## Cost
+
+Output into `./data/new` now gets "Read-only file system", as it does in place or by the absolute path. A variable of the user's whose value is the bare name of the tree refuses the launch, even if it is not meant as a path.
+
+## What is left
+
+A path that the program builds or reads from a file stays live. So does a variable that is set after `treecache plan`, and that goes through a symlink which the plan did not see.
