@@ -79,6 +79,11 @@ func changedSinceSave(name string) error {
 		"%q has changed since the snapshot was saved, and is not in it, as its saver could not read there; save it again", name)}
 }
 
+func newerThanSave(name string) error {
+	return &item.Refusal{Errno: syscall.ESTALE, Reason: fmt.Sprintf("%q may have changed since the snapshot was saved, and is not in it, as its saver could not read there; "+
+		"save it again, a day after that file's last change if the saver can write nowhere on that storage", name)}
+}
+
 func mayHaveChanged(name string) error {
 	return &item.Refusal{Errno: syscall.ESTALE, Reason: fmt.Sprintf("%q is not in the snapshot, as its saver could not read there, "+
 		"and its times cannot show that it is as it was then; save the tree yourself, or do without --snapshot", name)}
@@ -95,7 +100,7 @@ func (u unsaved) Lookup(ctx context.Context, name string) (view.Node, error) {
 	child, h := unsaved{live, u.snapshot, path.Join(u.path, name)}, &u.snapshot.header
 	switch e := live.Entry(); {
 	case !e.Ctime.Before(cmp.Or(h.Clock, item.TimestampOf(h.Instant))):
-		return nil, changedSinceSave(child.path)
+		return nil, newerThanSave(child.path)
 	case e.Copied:
 		return nil, mayHaveChanged(child.path)
 	}

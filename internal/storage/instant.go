@@ -35,6 +35,8 @@ type clocks struct {
 	// any of those may be too long. It leaves out clocks that agree with it, and those of read-only storage.
 	lags  map[string]time.Duration
 	doubt time.Duration
+	// unseen says that some storage has a clock of its own, and let nothing be stamped to show it. It is taken to agree.
+	unseen bool
 	// flaws holds, by mount point, why storage's stamps validate nothing.
 	flaws map[string]string
 }
@@ -45,10 +47,13 @@ func (c clocks) instant(skew time.Duration) time.Time {
 	return time.Now().Add(skew + c.doubt).Truncate(c.tick).Add(c.tick)
 }
 
-// hasOwnClock reports whether m can be made to show a clock.
-func (m *mount) hasOwnClock() bool {
-	return m.class == shared && !m.readOnly && !m.automounter() && !m.traits().WritersStamp
+// serverStamps reports whether m's changes are stamped by one clock that is not this machine's.
+func (m *mount) serverStamps() bool {
+	return m.class == shared && !m.automounter() && !m.traits().WritersStamp
 }
+
+// hasOwnClock reports whether m can be made to show a clock.
+func (m *mount) hasOwnClock() bool { return m.serverStamps() && !m.readOnly }
 
 // readClocks looks at each file system that holds one of the real paths. Those that
 // hold one of stuck have failed to answer already.
@@ -76,7 +81,7 @@ func readClocks(table mountTable, paths, stuck []string, skew time.Duration) clo
 		select {
 		case r := <-readings:
 			delete(unread, r.mount)
-			c.tick, c.doubt = max(c.tick, r.tick), max(c.doubt, r.doubt)
+			c.tick, c.doubt, c.unseen = max(c.tick, r.tick), max(c.doubt, r.doubt), c.unseen || r.unseen
 			if r.lag != 0 {
 				c.lags[r.mount.point] = r.lag
 			}
@@ -99,12 +104,13 @@ type reading struct {
 	mount            *mount
 	tick, lag, doubt time.Duration
 	flaw             string
+	unseen           bool
 }
 
 // readClock has m stamp a new directory. That changes a directory, so it takes treecache's own, or else
 // the first on the way to one of paths that the user can write, which other jobs below it have pinned too.
 func readClock(table mountTable, m *mount, paths []string, skew time.Duration) reading {
-	r := reading{mount: m, tick: fineTick}
+	r := reading{mount: m, tick: fineTick, unseen: m.serverStamps()}
 	if stampsWholeSeconds(paths[0], m) {
 		r.tick = time.Second
 	}
@@ -150,6 +156,7 @@ func (r *reading) probe(dir string, skew time.Duration) bool {
 		return false
 	}
 	made := time.Now()
+	r.unseen = false
 	defer removeProbe(probe)
 	var st unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, probe, unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, &st) != nil {

@@ -96,6 +96,19 @@ func (r *Reader) Clock() item.Timestamp {
 	return item.TimestampOf(r.config.Instant.Add(-lag))
 }
 
+// ProvedClock is Clock, but takes no clock to agree that could not be read. All that is known of one
+// is that it has reached seen, which it stamped before the instant, and that no time zone puts it a day behind.
+func (r *Reader) ProvedClock(seen item.Timestamp) item.Timestamp {
+	clock := r.Clock()
+	if !r.pinned.unseenClock || !seen.Before(clock) {
+		return clock
+	}
+	if dayBefore := item.TimestampOf(r.config.Instant.Add(-unreadLag)); seen.Before(dayBefore) {
+		return dayBefore
+	}
+	return item.TimestampOf(time.Unix(seen.Sec, int64(seen.Nsec)+1))
+}
+
 // Same reports whether a and b are one inode, with no change stamped in between.
 func Same(a, b item.Entry) bool {
 	return a.Volume == b.Volume && a.Ino == b.Ino && a.Ctime == b.Ctime && a.Mtime == b.Mtime &&

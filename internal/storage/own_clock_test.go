@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/sys/owned"
 )
 
@@ -42,5 +43,21 @@ func TestTheClockIsReadInTreecachesOwnDirectoryIfThatStorageHasOne(t *testing.T)
 		readClocks(table, []string{top + "/data"}, nil, time.Minute)
 		assert.Equal(t, elsewhere, wasProbed(top))
 		assert.Equal(t, !elsewhere, wasProbed(own))
+	}
+}
+
+func TestAClockThatCannotBeReadIsBelievedOnlyAsFarAsItsStampsGo(t *testing.T) {
+	top, now := t.TempDir(), time.Unix(2e9, 0)
+	ago := func(d time.Duration) item.Timestamp { return item.TimestampOf(now.Add(-d)) }
+	for _, readOnly := range []bool{false, true} {
+		table := mountTable{"/": {point: "/", class: local}, top: {point: top, fsType: "nfs", readOnly: readOnly}}
+		found := pinned{unseenClock: readClocks(table, []string{top}, nil, time.Minute).unseen}
+		r := &Reader{config: Config{Instant: now}, pinned: decodePinned(found.encode())}
+		for newest, want := range map[item.Timestamp]item.Timestamp{ago(time.Hour): ago(time.Hour - 1), ago(48 * time.Hour): ago(unreadLag), ago(-time.Hour): ago(0)} {
+			if !readOnly {
+				want = ago(0)
+			}
+			assert.Equal(t, want, r.ProvedClock(newest))
+		}
 	}
 }

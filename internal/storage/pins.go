@@ -37,6 +37,8 @@ func (p pin) answers(kind item.Kind) bool {
 type pinned struct {
 	pins map[string]pin
 	lags map[string]time.Duration // see clocks
+	// unseenClock is clocks.unseen.
+	unseenClock bool
 	// spent counts the fetches of entries and listings that no pin answers.
 	spent map[item.Key]int
 	description
@@ -80,7 +82,7 @@ func wholeOf(path string, listing bool) item.Key {
 }
 
 func (p pinned) encode() []byte {
-	w := wire.Writer(nil).Uint(uint64(len(p.lags)))
+	w := wire.Writer(nil).Bool(p.unseenClock).Uint(uint64(len(p.lags)))
 	for point, lag := range p.lags {
 		w = w.Text(point).Int(int64(lag))
 	}
@@ -102,6 +104,7 @@ func decodePinned(encoded []byte) pinned {
 	p := pinned{pins: map[string]pin{}, lags: map[string]time.Duration{}, spent: map[item.Key]int{}}
 	plain, _ := zstd.DecodeTo(nil, encoded)
 	r := wire.NewReader(plain)
+	p.unseenClock = r.Bool()
 	for range r.Count() {
 		p.lags[r.Text()] = time.Duration(r.Int())
 	}

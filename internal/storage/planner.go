@@ -123,7 +123,7 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	p.clocks = readClocks(table, resolved, stuck, config.Skew)
 	forEachInTime(len(resolved), func(i int) { p.listing(resolved[i], anySize) })
 
-	all := pinned{lags: p.clocks.lags, description: describe(table, p.clocks.flaws)}
+	all := pinned{lags: p.clocks.lags, unseenClock: p.clocks.unseen, description: describe(table, p.clocks.flaws)}
 	config.Instant, config.Pinned = p.clocks.instant(config.Skew), all.encode()
 	_ = AwaitClock(context.Background(), config.Instant.Add(config.Skew)) // that clock is always there
 	p.mu.Lock()

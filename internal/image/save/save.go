@@ -165,6 +165,9 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	}
 	marks.Clock = src.Clock()
 	writer.Marks = marksOf(nodes, marks)
+	if slices.ContainsFunc(nodes, func(n *node) bool { return n.Denied != 0 }) { // only the clock will show whether that has changed
+		writer.Marks.Clock = src.ProvedClock(writer.Marks.Newest)
+	}
 	return nodes, writer.Finish(dir, src.instant, recordsOf(nodes))
 }
 
