@@ -88,7 +88,7 @@ func delayNextClaim(dir job.Dir) *os.File {
 
 // clear removes what a node keeps in the directory, but for its lock and mount point.
 func (h *home) clear() (err error) {
-	for _, p := range []string{h.path(outcomeName), h.path(tenantName), h.path(rivalName), h.path(lineageName), h.Cache(), h.path("control")} {
+	for _, p := range []string{h.path(outcomeName), h.path(tenantName), h.path(rivalName), h.path(lineageName), h.path(unheardName), h.Cache(), h.path("control")} {
 		if bad := os.Remove(p); !errors.Is(bad, fs.ErrNotExist) {
 			err = errors.Join(err, bad)
 		}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/sys/procfs"
 )
@@ -21,6 +23,8 @@ const (
 	rivalName = "rival"
 	// lineageName lists the running node's process and the ancestors that it began with.
 	lineageName = "lineage"
+	// unheardName appears once nothing reads the running node's messages.
+	unheardName = "unheard"
 )
 
 var errTaken = errors.New("another job is running there; give each job its own --dir")
@@ -53,6 +57,7 @@ func (t tenant) claim(dir job.Dir) (*home, error) {
 		if err := errors.Join(os.Symlink(t.plan+" "+t.scheduled, h.path(tenantName)), os.Symlink(lineageOf(os.Getpid()), h.path(lineageName))); err != nil {
 			return nil, errors.Join(err, h.release(false))
 		}
+		go markUnheard(dir, int32(unix.Stderr))
 	} else if first := tenantIn(dir); errors.Is(err, errTaken) && first.plan != t.plan && !first.isOtherThan(t.scheduled) {
 		_ = os.Symlink(t.plan, filepath.Join(string(dir), rivalName)) // it may be there already
 	}
@@ -65,12 +70,27 @@ func checkTenant(dir job.Dir) error {
 		return fmt.Errorf("the node in %q is that of job %s; give each job its own --dir", dir, first.scheduled)
 	}
 	if mayBeLeftOver(dir) {
+		if _, heard := os.Lstat(filepath.Join(string(dir), unheardName)); heard == nil {
+			return fmt.Errorf("the node in %q has lost the command that started it, and so may be an earlier job's; end that node, or give each job its own --dir. "+
+				"A node that is to outlive its ssh needs 2>FILE", dir)
+		}
 		time.Sleep(startGrace) // in which this job's own node would come
 	}
 	if _, none := os.Lstat(filepath.Join(string(dir), rivalName)); none == nil {
 		return fmt.Errorf("two jobs were given %q, so its node may be the other's; end that node, or give each job its own --dir", dir)
 	}
 	return nil
+}
+
+// markUnheard waits until the pipe or socket fd has lost its reader. A node that is meant to outlive its starter writes to a file, which has none to lose.
+func markUnheard(dir job.Dir, fd int32) {
+	watched := []unix.PollFd{{Fd: fd}}
+	for watched[0].Revents == 0 {
+		if _, err := unix.Poll(watched, -1); err != nil && !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+	_ = os.Symlink(unheardName, filepath.Join(string(dir), unheardName)) // the node may have ended
 }
 
 // mayBeLeftOver reports whether the node in dir has outlived whatever started it, as it does if only its ssh is killed.

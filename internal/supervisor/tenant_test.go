@@ -19,3 +19,16 @@ func TestANodeMayBeLeftOverOnceItsAncestorsHaveChanged(t *testing.T) {
 		assert.Equal(t, leftOver, mayBeLeftOver(job.Dir(dir)))
 	}
 }
+
+func TestNoRankJoinsALeftOverNodeThatNobodyHears(t *testing.T) {
+	dir := job.Dir(t.TempDir())
+	reader, messages, err := os.Pipe()
+	require.NoError(t, err)
+	defer messages.Close()
+	require.NoError(t, reader.Close())
+	markUnheard(dir, int32(messages.Fd()))
+	require.NoError(t, checkTenant(dir), "its starter still lives")
+
+	require.NoError(t, os.Symlink(fmt.Sprint(os.Getpid(), " 0 "), filepath.Join(string(dir), lineageName)))
+	assert.ErrorContains(t, checkTenant(dir), "may be an earlier job's")
+}
