@@ -173,6 +173,13 @@ $run /shared/spawn >&2 || echo failed`)
 	assert.Contains(t, c.stderr, "no node is running")
 }
 
+func TestWithATreeInPlaceMpirunIsRefusedAMachineBeyondTheNamedHosts(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 >/shared/hosts
+on n1 as-user treecache run -q --hosts /shared/hosts --in-place /shared/storage/env -- mpirun -H n1,n3 -n 1 echo ran || echo refused`)
+	assert.Equal(t, "refused\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "which --hosts does not list")
+}
+
 func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsMountProcessHasDied(t *testing.T) {
 	c := inCentre(t, pausing+`batch -N2 --wrap 'DATA={treecache}/data treecache run -q -- srun -N1 -w n2 sh -c "pause; env echo saved"' &
 paused; ruin $(pgrep --ns $(cat /run/cluster/n2.pid) --nslist net -f '^treecache front-process')

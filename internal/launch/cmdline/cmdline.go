@@ -40,6 +40,8 @@ type Line struct {
 	components []component
 	// mostNodes is the least of the first program's counts of nodes and ranks, or 0.
 	mostNodes int
+	// Hosts and HostFiles are those that mpirun's options name.
+	Hosts, HostFiles []string
 	// RelativeFiles says that srun or flux is given files which its nodes may seek from there, before any wrapper runs.
 	RelativeFiles bool
 	// files has each of those by the index of the word that it ends.
@@ -107,6 +109,9 @@ func Parse(command []string) (Line, error) {
 			if slices.Contains(workDirOptions, o.name) {
 				ownDir = value
 			}
+			if !l.Srun && !l.Flux {
+				l.noteHosts(o.name, value)
+			}
 			if len(programs) == 0 {
 				l.note(o.name, value, at)
 			}
@@ -136,6 +141,20 @@ func (l *Line) note(name, value string, at int) {
 		l.Detaches = l.Srun
 	case "wait", "watch":
 		l.Detaches = l.Detaches && !l.Flux
+	}
+}
+
+// noteHosts records the machines that one of mpirun's options names, each of which may have a count of slots.
+func (l *Line) noteHosts(name, value string) {
+	switch name {
+	case "H", "host":
+		for entry := range strings.SplitSeq(value, ",") {
+			if host, _, _ := strings.Cut(entry, ":"); strings.Count(entry, ":") <= 1 && strings.IndexAny(host+"+", "+!^") > 0 { // else it is not plainly a name
+				l.Hosts = append(l.Hosts, host)
+			}
+		}
+	case "hostfile", "machinefile":
+		l.HostFiles = append(l.HostFiles, value)
 	}
 }
 
