@@ -1,6 +1,6 @@
 #!/bin/bash
-# `exec` waits for its node, and refuses a node of another job. A launcher of one's own starts nodes by ssh, and they outlive the
-# first job. The input is rewritten. The second job's ranks come 6 s before its nodes, read the old input, and exit 0.
+# `exec` waits for its node, and refuses a node of another job. A launcher of one's own starts nodes by ssh, which write to a file and
+# outlive the first job. The input is rewritten. The second job's ranks come 6 s before its nodes, read the old input, and exit 0.
 #   CONTROL=1   the ranks come after the nodes
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 set -u
@@ -11,7 +11,7 @@ chmod 755 "$W"; mkdir -p "$W"/{bin,fs,disk}; cp "$tc" "$W/bin/treecache" || exit
 cat >"$W/bin/launch" <<'END'
 #!/bin/bash
 treecache plan --hosts hosts --path data --out job || exit
-for h in n1 n2; do ssh $h 'sleep 6; /shared/bin/treecache node --job - --dir /tmp/myjob' <job >&2 & done
+for h in n1 n2; do ssh $h 'sleep 6; /shared/bin/treecache node --job - --dir /tmp/myjob >>/tmp/node.log 2>&1' <job >&2 & done
 sleep "$1"
 ssh -n n2 /shared/bin/treecache exec --dir /tmp/myjob -- cat '{treecache}/shared/fs/data/input' || exit
 kill %1 %2; exit 0

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Outside Slurm, the cache runs on the two machines of --hosts, with a tree in place. The driver spawns a worker on a third. CONTROL=1: nothing is in place.
+# Outside Slurm, the cache runs on the two machines of --hosts, with a tree in place. The driver spawns a worker on a third, which it names itself. CONTROL=1: nothing is in place.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 tc=${TREECACHE:-${BIN:?}/treecache}
 W=$(mktemp -d /var/tmp/launch4.XXXXXX) || exit 2
@@ -16,16 +16,17 @@ mpicc -o spawn -x c - <<'C' || exit 2
 #include <mpi.h>
 #include <stdlib.h>
 int main(int c, char **v) {
-	MPI_Comm other;
+	MPI_Comm other; MPI_Info where;
 	MPI_Init(&c, &v); MPI_Comm_get_parent(&other);
-	if (other == MPI_COMM_NULL) MPI_Comm_spawn("./spawn", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE);
+	MPI_Info_create(&where); MPI_Info_set(where, "add-host", "n3");
+	if (other == MPI_COMM_NULL) MPI_Comm_spawn("./spawn", MPI_ARGV_NULL, 1, where, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE);
 	else system("echo worker ran");
 	MPI_Barrier(other); return MPI_Finalize();
 }
 C
 flag='--in-place /shared/fs/data'; [[ $CONTROL ]] && flag=
 chown -R scientist: ..; sleep 1
-on n1 as-user sh -c "cd /shared/fs/work; timeout 40 treecache run -q --hosts hosts $flag -- mpirun --mca btl self,tcp --mca btl_tcp_if_include eth0 -H n1,n3 -n 1 ./spawn" >/shared/out 2>&1; rc=$?; cat /shared/out
+on n1 as-user sh -c "cd /shared/fs/work; timeout 40 treecache run -q --hosts hosts $flag -- mpirun --mca btl self,tcp --mca btl_tcp_if_include eth0 -H n1 -n 1 ./spawn" >/shared/out 2>&1; rc=$?; cat /shared/out
 grep -qx 'worker ran' /shared/out && right "the worker ran"
 grep -q 'fork agent was not found' /shared/out || exit 2
 ((rc)) && right "the job failed"
