@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/user"
 	"slices"
-	"strconv"
 	"sync"
 
 	"al.essio.dev/pkg/shellescape"
@@ -32,8 +30,6 @@ func barToNamespace(spec *job.Spec, isScript bool, dirs ...string) error {
 	case isScript:
 		return fmt.Errorf("without %s, a script and its steps cannot all see a directory in place. Put `treecache run %s --` before each launcher's line instead, "+
 			"or write %s before a program that starts no steps. %s", job.SitePrefix, flags, wrap.ExecMark, namespaceRisk)
-	case len(spec.RequiredInPlace) > 0 && hasFurtherGroup() && sharesLoginGroup():
-		return fmt.Errorf("other users share your primary group; run this with your project's group in its place, as by sg or sbatch --gid. %s", namespaceRisk)
 	case len(spec.RequiredInPlace) > 0: // each node checks its own machine
 		return nil
 	case hasFurtherGroup():
@@ -61,16 +57,6 @@ func inPlaceFlags(dirs []string) (flags []string) {
 func hasFurtherGroup() bool {
 	groups, err := os.Getgroups()
 	return os.Geteuid() != 0 && (err != nil || slices.ContainsFunc(groups, func(gid int) bool { return gid != os.Getegid() }))
-}
-
-// sharesLoginGroup reports whether this process has the group that the user logs in with, and that is not named after them.
-func sharesLoginGroup() bool {
-	me, err := user.LookupId(strconv.Itoa(os.Getuid()))
-	if err != nil || me.Gid != strconv.Itoa(os.Getegid()) {
-		return err != nil
-	}
-	group, err := user.LookupGroupId(me.Gid)
-	return err != nil || group.Name != me.Username
 }
 
 // refuseNamespace returns the error of a launch that has trees in place and no site installation to serve them, or nil if it may go on.

@@ -136,7 +136,6 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 	if miss, ok := errors.AsType[noEntry](err); ok {
 		if err = q.validateMiss(miss.errno); item.IsRefusal(err) && !errors.Is(err, unix.ESTALE) {
 			q.way = q.wayTo(q.dir.mount, q.dir.path)
-			return e, cmp.Or(q.missesAgain(miss.errno), err)
 		}
 		return e, err
 	}
@@ -154,22 +153,6 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 		return e, cmp.Or(q.tellFromTwin(h.seen), err)
 	}
 	return e, err
-}
-
-// missesAgain looks a name up once more, where an outage behind the server may have fitted between its miss and the stat that proved it.
-func (q *entryCall) missesAgain(errno unix.Errno) error {
-	if errno != unix.ENOENT || !q.dir.mount.goesByPaths() || q.Listed != nil || q.Unlisted || q.pinning {
-		return nil
-	}
-	h, err := q.lookup(q.dir, q.Path, revalidate)
-	if _, gone := errors.AsType[noEntry](err); gone {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	h.release()
-	q.miss = nil
-	return errStaleName
 }
 
 // tellFromTwin returns the refusal of a missing name if the twin has stayed in its place, and is not what the name

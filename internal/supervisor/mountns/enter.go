@@ -77,5 +77,5 @@ func Enter(cwd string) (environ []string, err error) {
 	for _, setting := range os.Environ() {
 		environ = append(environ, strings.TrimPrefix(setting, heldBack))
 	}
-	return environ, errors.Join(failUnmappedChown(), os.Chdir(cwd))
+	return environ, os.Chdir(cwd)
 }
