@@ -161,7 +161,11 @@ func occupy(free *time.Time, work time.Duration) time.Duration {
 
 func (f *fake) Recover(context.Context, item.Key, Budget) bool      { f.did("ask keepers"); return false }
 func (f *fake) Keep(_ context.Context, key item.Key, _ Budget) bool { return f.Has(key) }
-func (f *fake) Crowded() bool                                       { return f.crowded }
+
+func (f *fake) Crowded() (crowded bool) {
+	f.locked(func() { crowded = f.crowded })
+	return crowded
+}
 
 func (f *fake) Renew(item.Key) {}
 

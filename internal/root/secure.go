@@ -88,7 +88,8 @@ func (s *securing) takeBatch() bool {
 	r, before := s.root, s.progress()
 	// Content that the caches cannot keep would cost a fetch for nothing, or cost the input its room.
 	s.mostBytes.Store(min(r.keepable()/5, mostSecuredBytes))
-	if r.fetchedBytes.Load() > r.keepable() || r.Peers.Crowded() {
+	crowded := r.Peers.Crowded() // which may pass, as after a stall of a disk
+	if crowded || r.fetchedBytes.Load() > r.keepable() {
 		s.mostBytes.Store(0)
 	}
 	s.mostSteps.Store(before.steps + securedAtOnce)
@@ -100,7 +101,10 @@ func (s *securing) takeBatch() bool {
 		}
 	}
 	after := s.progress()
-	if after.ops == before.ops && took < retryEvery { // storage has had no work, and has not failed
+	switch isIdle := after.ops == before.ops && took < retryEvery; { // storage has had no work, and has not failed
+	case isIdle && after.steps == before.steps && crowded && !after.finished():
+		took = r.Spec.Patience()
+	case isIdle:
 		return after.steps > before.steps
 	}
 	return r.sleep(max(time.Second, restFactor*took)) == nil && r.Ledger.Leading()

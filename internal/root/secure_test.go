@@ -94,3 +94,13 @@ func TestSecuringTriesAgainWhatAnOutageHasHit(t *testing.T) {
 		})
 	}
 }
+
+func TestSecuringGoesOnOnceTheCachesHaveRoomAgain(t *testing.T) {
+	withEnvironment(t, func(f *fake) { f.crowded = true }, func(f *fake) {
+		time.Sleep(10 * time.Minute)
+		assert.False(t, f.Has(small))
+		f.locked(func() { f.crowded = false })
+		time.Sleep(10 * time.Minute)
+		assert.True(t, f.Has(small))
+	})
+}

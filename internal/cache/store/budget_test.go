@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -165,9 +166,10 @@ func TestACacheGivesRoomBackThoughBtrfsIsAtItsQuota(t *testing.T) {
 		t.Skipf("cannot mount btrfs: %v: %s", err, out)
 	}
 	file := NewFile(dir + "/disk/own/cache")
-	defer file.Close()
 	f := newFixture(t, diskCacheSize, testSize, file)
-	go f.KeepToBudget(t.Context(), file, 1, func(int64) {})
+	var keeper sync.WaitGroup
+	keeper.Go(func() { f.KeepToBudget(t.Context(), file, 1, func(int64) {}) })
+	t.Cleanup(func() { keeper.Wait(); _ = file.Close() })
 	require.Eventually(t, func() bool { return hasBallast(dir) }, time.Minute, time.Millisecond)
 	var err error
 	for at := int64(0); err == nil; at += page {
