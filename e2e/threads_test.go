@@ -63,3 +63,10 @@ func TestARanksLimitOnThreadsFallsNoFurtherInAJobThatInheritsIt(t *testing.T) {
 	assert.Less(t, first, 600)
 	assert.Equal(t, first, second)
 }
+
+func TestAControlGroupWithTooFewThreadsIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	r := underThreadLimit(t, 3, `mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/pids
+		for most in 45 1000; do echo $most | tee /sys/fs/cgroup/pids.max >/sys/fs/cgroup/pids/pids.max; cached -- echo ran 2>&1 || :; done`)
+	assert.Regexp(t, `^.*threads on this machine, but .*pids.max is \d\d\nran\n$`, r.ok(t))
+}

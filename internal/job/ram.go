@@ -3,7 +3,6 @@ package job
 import (
 	"io/fs"
 	"os"
-	"path"
 	"strconv"
 	"strings"
 )
@@ -13,29 +12,19 @@ import (
 // puts the job's limit on this process's control group or one of its ancestors. One that
 // enforces it by polling, with no such group, shows it as the limit on resident memory.
 func RAM(root fs.FS) (limit, kills int64) {
-	read := func(name string) string {
-		text, _ := fs.ReadFile(root, name) // a group may have no such file
-		return string(text)
-	}
-	limit = numberAfter(read("proc/meminfo"), "MemTotal:") << 10
-	if _, row, ok := strings.Cut(read("proc/self/limits"), "Max resident set"); ok {
+	limit = numberAfter(textOf(root, "proc/meminfo"), "MemTotal:") << 10
+	if _, row, ok := strings.Cut(textOf(root, "proc/self/limits"), "Max resident set"); ok {
 		if most := numberAfter(strings.Fields(row)[0], ""); most > 0 { // or else it is "unlimited"
 			limit = min(limit, most)
 		}
 	}
-	for line := range strings.Lines(read("proc/self/cgroup")) {
-		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
-		controllers, group, _ := strings.Cut(line, ":")
-		top, limitFile, eventsFile := "sys/fs/cgroup", "/memory.max", "/memory.events"
-		if strings.Contains(controllers, "memory") {
-			top, limitFile, eventsFile = "sys/fs/cgroup/memory", "/memory.limit_in_bytes", "/memory.oom_control"
-		} else if controllers != "" {
-			continue
+	for dir, old := range controlGroups(root, "memory") {
+		limitFile, eventsFile := "/memory.max", "/memory.events"
+		if old {
+			limitFile, eventsFile = "/memory.limit_in_bytes", "/memory.oom_control"
 		}
-		for dir := path.Join(top, group); strings.HasPrefix(dir, top); dir = path.Dir(dir) {
-			if most := numberAfter(read(dir+limitFile), ""); 0 < most && most <= limit {
-				limit, kills = most, numberAfter(read(dir+eventsFile), "oom_kill ")
-			}
+		if most := numberAfter(textOf(root, dir+limitFile), ""); 0 < most && most <= limit {
+			limit, kills = most, numberAfter(textOf(root, dir+eventsFile), "oom_kill ")
 		}
 	}
 	return limit, kills

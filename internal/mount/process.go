@@ -120,7 +120,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 		Supervision: supervision, Follower: cores.Follower{MayPoll: ownCores > 2}, FewCores: ownCores <= 4,
 		Counters: &report.counters, IsWarmer: helper.Has, WarmersCores: helper.Cores, LookUp: helper.LookUp,
 	}
-	if !spec.Guest && !job.HasCPUQuota(os.DirFS("/")) {
+	if !spec.Guest && !job.HasCPUQuota(os.DirFS("/")) && job.HasAmpleThreads() {
 		options.Follower.Spinners = cores.NewSpinners(options.Dir, supervision.Ranks.Running)
 	}
 	if err := describeStorage(&options, spec, fence); err != nil {

@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -200,7 +198,7 @@ func (c *child) listen(status *os.File) {
 func childEnviron(nodes int) []string {
 	environ := os.Environ()
 	if os.Getenv("GOMAXPROCS") == "" {
-		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes, limit(unix.RLIMIT_NPROC))))
+		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes, threadLimit())))
 	}
 	return environ
 }

@@ -42,6 +42,9 @@ func (l Load) Check() error {
 	if ids := processIDs(); threads > ids {
 		return refuse(threads, "threads", "kernel.pid_max", ids)
 	}
+	if _, left := job.GroupThreads(os.DirFS("/")); left < threads-ownThreads() {
+		return refuse(threads, "threads", "the room under its control group's pids.max", left+ownThreads())
+	}
 	if most := limit(unix.RLIMIT_NPROC); os.Getuid() != 0 {
 		if running := otherThreadsIfOver(most - threads); running+threads > most {
 			return fmt.Errorf("%w, and you have %d running", refuse(threads, "threads", "ulimit -u", most), running)
@@ -60,18 +63,21 @@ func (l Load) threads() (all, later int) {
 	if l.InPlace {
 		processes++
 	}
-	later = l.StorageCalls + l.Nodes*threadsForCores(coreShare(cores, max(l.Nodes, 1), limit(unix.RLIMIT_NPROC)))
+	later = l.StorageCalls + l.Nodes*threadsForCores(coreShare(cores, max(l.Nodes, 1), threadLimit()))
+	if l.Nodes > 0 && job.HasAmpleThreads() {
+		later += runtime.NumCPU() + few // which keep cores awake
+	}
 	return launcherAndSupervisor + min(cores, l.Nodes) + l.Nodes*processes*few + l.Ranks + later, later
 }
 
-// threadsForCores returns how many a node makes to use so many cores: one on each for the
-// mount process and the cache process, and the warmer's, which has eight lanes on every fourth.
+// threadsForCores returns how many a node makes to use so many cores: one on each for the cache process, two for the
+// mount process, and the warmer's. That has lanes on every fourth core, where the mount process has only one.
 func threadsForCores(cores int) int {
 	if cores < 4 { // nodes that crowd a machine are not refused for a warmer that may never start
 		return 2 * cores
 	}
-	const besideLanes = 10
-	return 2*cores + 8*(cores/4) + besideLanes
+	const forLanes, besideLanes = 10, 2
+	return 3*cores + (forLanes-1)*(cores/4) + besideLanes
 }
 
 // ranksThreadLimit returns the most that a rank's soft `ulimit -u` may be. Linux holds all of a user's threads against the limit
@@ -113,7 +119,18 @@ func processIDs() int {
 
 // AffordableCalls returns enough calls at once for storage that is far away, or fewer under a tight limit on threads, since each takes one.
 func AffordableCalls() int {
-	return min(max(limit(unix.RLIMIT_NPROC)/16, job.DefaultStorageCalls/4), job.DefaultStorageCalls)
+	return min(max(threadLimit()/16, job.DefaultStorageCalls/4), job.DefaultStorageCalls)
+}
+
+// threadLimit returns the lower of `ulimit -u` and the control group's pids.max.
+func threadLimit() int {
+	groups, _ := job.GroupThreads(os.DirFS("/"))
+	return min(limit(unix.RLIMIT_NPROC), groups)
+}
+
+func ownThreads() int {
+	threads, _ := runtime.ThreadCreateProfile(nil)
+	return threads
 }
 
 // liftThreadLimit raises this process's soft limit on threads to its hard one, so that ranks which reach

@@ -22,3 +22,8 @@ func TestTheEstimateOfThreadsCountsTheWarmersOnAWideNode(t *testing.T) {
 	}
 	assert.Equal(t, 2, threadsForCores(1), "nodes that crowd a machine are not refused for it")
 }
+
+func TestTheEstimateOfThreadsCountsTheMountProcessesOnAWideNode(t *testing.T) {
+	const cacheProcess, mountProcess, warmer = 32, 60, 51
+	assert.GreaterOrEqual(t, threadsForCores(32), cacheProcess+mountProcess+warmer)
+}
