@@ -77,9 +77,14 @@ byPrefix="PATH=/treecache$env/bin:\$PATH" freeze=
 jobs=$(held plain "$byPrefix srun"); freeze='treecache submit --'
 jobs+=,$(held shared "$byPrefix srun"),$(held wrapped "$byPrefix treecache run -q -- srun")
 jobs+=,$(held whole "$byPrefix srun" --exclusive),$(held activated srun --exclusive)
+printf '#!%s\nimport model; print(model.version, "tool")\n' $env/bin/python >$env/bin/tool; chmod +x $env/bin/tool
+jobs+=,$(held script "srun /treecache$env/bin/tool" --exclusive),$(held env "srun env A=1" --exclusive)
+jobs+=,$(held advised "treecache run -q -- srun /treecache$env/bin/tool" --exclusive)
 echo 'version = 2' >$package
-me scontrol release $jobs; await idle; cd /shared; cat {plain,shared,wrapped,whole,activated}.out; cat *.err >&2; umount --lazy fs`, "treecache shared-nodes")
-	assert.Equal(t, "2 plain\n1 wrapped\n1 whole\n", c.stdout, c.stderr)
-	assert.Contains(t, c.file(t, "shared.err"), "submit it with --exclusive")
-	assert.Contains(t, c.file(t, "activated.err"), `write "/treecache/shared/fs/me/env/bin/python"`)
+me scontrol release $jobs; await idle; cd /shared; cat {plain,shared,wrapped,whole,activated,script,env,advised}.out; cat *.err >&2; umount --lazy fs`, "treecache shared-nodes")
+	assert.Equal(t, "2 plain\n1 wrapped\n1 whole\n1 tool\n", c.stdout, c.stderr)
+	assert.Contains(t, c.file(t, "shared.err"), "since the job shares its nodes; put `treecache run --` before srun")
+	for _, name := range []string{"activated", "script", "env"} {
+		assert.Contains(t, c.file(t, name+".err"), `runs "/shared/fs/me/env/bin/python", which is live code; put `+"`treecache run --`")
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/sys/procfs"
 )
 
@@ -20,52 +20,53 @@ import (
 func CheckBareStep(ctx context.Context, srun procfs.Start) error {
 	line, _ := cmdline.Parse(srun.Command) // or else it has no programs
 	_, ranks := line.Split()
-	if len(ranks) == 0 || job.Getenv(srun.Environ, job.DirVariable) != "" {
-		return nil
-	}
-	paths := append([]string{programOf(ranks[0], srun)}, ranks[1:]...)
-	if !slices.ContainsFunc(paths, func(path string) bool { _, under := job.CutSitePrefix(path); return under }) {
+	searchPath := job.Getenv(srun.Environ, "PATH")
+	if len(ranks) == 0 || job.Getenv(srun.Environ, job.DirVariable) != "" || !strings.Contains(fmt.Sprint(ranks, searchPath, srun.Dir), job.SitePrefix+"/") {
 		return nil
 	}
 	r, _ := Find(ctx, time.Minute)
 	if len(r.Dirs()) == 0 {
 		return nil
 	}
-	return r.checkPaths(paths, jobAtSite().ID == os.Getenv("SLURM_JOB_ID"))
-}
-
-// checkPaths takes a step's program and its arguments.
-func (r *Record) checkPaths(paths []string, hasCache bool) error {
-	for i, path := range paths {
-		plain, underPrefix := job.CutSitePrefix(path)
-		isFrozen, isOrdinaryArgument := underPrefix && hasCache, !underPrefix && i > 0
-		if isFrozen || isOrdinaryArgument || plain == "" {
-			continue
+	o, err := r.Outlined(ctx)
+	if err != nil {
+		return fmt.Errorf("read what was frozen for this job: %w", err)
+	}
+	p := job.Inspect(ranks, srun.Environ, filepath.Join("/", srun.Dir), offPrefix{outline.Layout{Outline: o, Dirs: r.Dirs(), Live: r.Live}})
+	if p.ByPrefix {
+		p.Interpreter = job.SitePrefix + p.Interpreter
+	}
+	used := slices.DeleteFunc(append([]string{p.File, p.Interpreter}, ranks...), func(path string) bool { return plainPath(path) == path })
+	if len(used) == 0 {
+		return nil
+	}
+	const remedy = "put `treecache run --` before srun"
+	for _, path := range []string{p.File, p.Interpreter} {
+		if r.holds(path) {
+			return fmt.Errorf("this job was frozen, but %q runs %q, which is live code; %s", ranks[p.At], path, remedy)
 		}
-		name := realName(plain) // a venv's Python is a link out of it
-		switch {
-		case !job.WithinAny(name, r.Dirs()), job.WithinAny(name, r.Live):
-		case hasCache:
-			return fmt.Errorf("this job was frozen, but %q leads to live code; write %q, or put `treecache run --` before srun", path, job.SitePrefix+path)
-		default:
-			return fmt.Errorf("this job was frozen, but %q leads to live code, since the job shares its nodes; "+
-				"submit it with --exclusive, or put `treecache run --` before srun", path)
+	}
+	for _, path := range used {
+		if r.holds(plainPath(path)) && jobAtSite().ID != os.Getenv("SLURM_JOB_ID") {
+			return fmt.Errorf("this job was frozen, but %q leads to live code, since the job shares its nodes; %s", path, remedy)
 		}
 	}
 	return nil
 }
 
-// programOf returns the file that a word names as a program, or "". It looks nowhere under the prefix, which could start the job's cache.
-func programOf(word string, srun procfs.Start) string {
-	if strings.Contains(word, "/") {
-		return job.Absolute(filepath.Join("/", srun.Dir), word)
-	}
-	for _, dir := range filepath.SplitList(job.Getenv(srun.Environ, "PATH")) {
-		file := filepath.Join(dir, word)
-		plain, _ := job.CutSitePrefix(file)
-		if _, absent := exec.LookPath(plain); absent == nil && filepath.IsAbs(file) {
-			return file
-		}
-	}
-	return ""
+// holds reports whether path is the ordinary one of something frozen.
+func (r *Record) holds(path string) bool {
+	return path != "" && plainPath(path) == path && job.WithinBut(realName(path), r.Dirs(), r.Live) // a venv's Python is a link out of it
 }
+
+// offPrefix is a Layout for job.Inspect. It looks nowhere under the prefix, which could start the job's cache.
+type offPrefix struct{ outline.Layout }
+
+func plainPath(file string) string {
+	plain, _ := job.CutSitePrefix(file)
+	return plain
+}
+
+func (l offPrefix) CanRun(file string) bool              { return l.Layout.CanRun(plainPath(file)) }
+func (l offPrefix) Head(file string) string              { return l.Layout.Head(plainPath(file)) }
+func (l offPrefix) Readlink(file string) (string, error) { return l.Layout.Readlink(plainPath(file)) }
