@@ -21,6 +21,11 @@ A shell script's arguments still gain nothing, and so are refused. Its variables
 | take every variable for a relative path | Not built. A job is often named after its data set, and `SLURM_JOB_NAME` would refuse it. `notTyped` lists what is passed over. |
 | have each rank follow its variables' symlinks | Not built. It would cost storage about 50 lookups a rank. The launcher does it, once for each step. |
 
+## A wrong guess
+
+A script that wrote `$TREECACHE_PREFIX$DATA`, as the manual advises, got the prefix twice and `ESTALE`. Python had always had that fault.
+So where a tree is served by the prefix alone, the prefix's own path under the prefix is now a symlink to the top.
+
 ## Cost
 
 Output into `./data/new` now gets "Read-only file system", as it does in place or by the absolute path. A variable of the user's whose value is the bare name of the tree refuses the launch, even if it is not meant as a path.

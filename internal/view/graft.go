@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -64,6 +65,28 @@ func (b bare) List(context.Context) (item.Listing, error) {
 		return nil, nil
 	}
 	return nil, b.why
+}
+
+// A towardPrefix is a directory on the way to the prefix's own path, where it has an unlisted symlink to the top. Unlike Graft it asks nothing until a rank goes there.
+type towardPrefix struct {
+	Node
+	path, prefix string
+}
+
+func (t towardPrefix) Lookup(ctx context.Context, name string) (Node, error) {
+	at := path.Join(t.path, name)
+	if at == t.prefix {
+		return madeLink(t.Node, at, "/"), nil
+	}
+	child, err := t.Node.Lookup(ctx, name)
+	switch {
+	case !strings.HasPrefix(t.prefix, at+"/"):
+	case errors.Is(err, syscall.ENOENT) || item.IsRefusal(err):
+		return towardPrefix{bare{path: at, why: err}, at, t.prefix}, nil
+	case err == nil && child.Entry().IsDir():
+		return towardPrefix{child, at, t.prefix}, nil
+	}
+	return child, err
 }
 
 // A grafted is a directory with one child replaced or added.

@@ -74,7 +74,11 @@ func (o *overlaid) List(ctx context.Context) (item.Listing, error) {
 
 // GraftLink returns a view that is root with a symlink at a path.
 func GraftLink(ctx context.Context, root Node, at, target string) (Node, error) {
-	return Graft(ctx, root, at, made{Node: root, entry: item.Entry{
+	return Graft(ctx, root, at, madeLink(root, at, target))
+}
+
+func madeLink(like Node, at, target string) Node {
+	return made{Node: like, entry: item.Entry{
 		Ino: madeInode(at), Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(target)), Target: target, Shared: path.IsAbs(target),
-	}})
+	}}
 }

@@ -42,6 +42,9 @@ func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 	} else if relocation.SitePrefix { // an earlier job may have saved the path of its interpreter
 		top.dirs[job.ScriptsDir] = (&mirror{root, "/", m}).link("/", true)
 	}
+	if len(relocation.Saved) > 0 { // a rank may put the prefix before a variable that has gained it
+		top.Node = towardPrefix{root, "/", prefix}
+	}
 	return top
 }
 
