@@ -1,9 +1,11 @@
 # Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0
-Case: `silent-scheduler-finds-no-files`. Group: `past-the-cache`. Status: limit.
+Case: `silent-scheduler-finds-no-files`. Group: `past-the-cache`. Status: open.
 
 **Found by** the developer (a model) who fixed [`unlisted-scheduler-finds-no-files`](unlisted-scheduler-finds-no-files.md), of which it is the rest. It showed in the one run made.
 
 **Why it stayed open.** Nothing tells such a launch from one that is meant for one machine. `--hosts` avoids it.
+
+**Tried and failed** in fe17beea: with no scheduler and no `--hosts`, a command with `{treecache}` was refused. The case was right in its one run, but `treecache run -- ls {treecache}DIR` on a workstation was refused too. It also missed a program that builds its paths from `$TREECACHE_PREFIX`, by the code.
 
 **Test.** `testbed/known/testdata/silent-scheduler-finds-no-files.sh`.
 

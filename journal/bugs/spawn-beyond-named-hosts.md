@@ -1,6 +1,6 @@
 # `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0
 
-Case: `spawn-beyond-named-hosts`. Section: 7. Status: limit.
+Case: `spawn-beyond-named-hosts`. Section: 7. Status: open.
 
 **Found by** the developer (a model) who fixed [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md).
 
@@ -9,7 +9,10 @@ The same must follow with no `--hosts`, if the other machine lacks treecache at 
 
 **Cause.** Open MPI 4 sets no exit status when it cannot find the fork agent. So that must be on every machine, load no library, and cost storage nothing for each host. No program is known to be all three.
 
-**Fix.** None.
+**Refused in part** by dfbfdc6a. With `--hosts` and a tree in place, `mpirun`'s `-H` or host file may not add a machine. A line that has none of the cache's names passes, since it may call them by others. The first script was then refused 5 times of 5.
+That also refuses a job that leaves the further machine idle. `TestWithATreeInPlaceMpirunIsRefusedAMachineBeyondTheNamedHosts` fails without it.
+
+**What is left** is a machine that the line does not show. The script now names it by `add-host`, in the call itself.
 
 **Tried and wrong.** Only the first was built.
 
