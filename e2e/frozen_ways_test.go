@@ -98,12 +98,33 @@ SBATCH=--exclusive held b --software . <<'END'
 try -- srun python train.py
 try -- srun --chdir={treecache}$PWD sh -c '~/env/bin/python -I -c "import fast, own; print(fast.version, own.version)"'
 END
-truncate -s 2G ~/common/huge
+truncate -s 2G ~/common/huge.so
 held c --software . </dev/null 2>/shared/logs/c.err || echo unsubmitted >/shared/logs/c.out
-edit 22; rm -r $store ~/common/huge
+edit 22; rm -r $store ~/common/huge.so
 release`, "treecache", "shared-nodes")
 	assert.Equal(t, "1 1 1 1 1 1 22 22\n1 1 1 1 1 1 22 22\n1 1\nunsubmitted\n", c.stdout, c.stderr)
 	assert.Contains(t, c.stderr, "--exclude /shared/fs/me/code/lib")
+}
+
+// The second job has the links in place.
+func TestOnlyTheCodeOfALinkedDirectoryIsFrozen(t *testing.T) {
+	c := asFreezer(t, `mkdir -p ~/{runs/a,runs/b,sets/a,common/{nets,parts},tools/kit} src; touch ~/runs/{a,b}/{train.py,log} ~/sets/a/download.sh ~/{common/parts,tools/kit}/__init__.py
+edit() { echo "v = $1" | tee ~/common/{nets/net,loss,unused}.py >~/tools/tool.py; echo $1 | tee ~/{runs/a/n,sets/a/n} >~/tools/kit/n; }
+edit 1; ln -s ~/runs ~/tools ~/common/train.py src; ln -s ~/sets/a src/data; ln -s a ~/runs/latest; echo 22 >~/runs/b/n; truncate -s 2G ~/sets/a/huge
+echo 'from nets import net' >~/common/model.py; echo 'import loss' >~/common/parts/__init__.py
+cat >~/common/train.py <<'END'
+import os, sys, model, parts
+here = os.path.dirname(__file__); sys.path.append(here)
+from tools import tool
+print(model.net.v, parts.loss.v, tool.v, *(open(f"{here}/{n}/n").read().strip() for n in ("tools/kit", "runs/a", "runs/latest", "data")))
+END
+echo 'import os; from tools import tool; print(tool.v); open(os.path.dirname(__file__) + "/runs/new", "w")' >src/write.py
+(while [ ! -e ~/stop ]; do echo >>~/runs/a/log; sleep 0.05; done) &
+held a --software . <<<'try --path ~/sets -- srun python src/train.py'
+held b --software src <<<'try --in-place src -- srun python src/write.py'
+touch ~/stop; wait; edit 22; ln -sfn b ~/runs/latest
+release`)
+	assert.Equal(t, "1 1 1 1 22 22 22\n1\n", c.stdout, c.stderr)
 }
 
 func TestNoFrozenBinaryLoadsAChangedLibrary(t *testing.T) {
@@ -115,6 +136,7 @@ held a <<END
 try -- srun python train.py
 try -- srun python train.py 'touch ~/env/lib/libdeep.so'
 try -- srun python train.py
+try -- srun python -c 'print("unused")'
 try --in-place ~/env -- srun python train.py
 END
 release; rm $packages/native.so
@@ -122,8 +144,10 @@ build libmodel.so 1; link main -L. -lmodel -Wl,-rpath,$PWD -o solver
 held b --software . <<<'try -- srun ./solver; mv libnew.so libmodel.so; try -- srun ./solver; try --in-place . -- srun ./solver'
 build libnew.so 22
 release`)
-	assert.Equal(t, "1\n1\nrefused\nrefused\n1\n1\nrefused\n1\n", c.stdout, c.stderr)
-	assert.Equal(t, 2, strings.Count(c.stderr, "add --in-place /shared/fs/me/env,"))
+	assert.Equal(t, "1\n1\nrefused\nrefused\nunused\n1\n1\nrefused\n1\n", c.stdout, c.stderr)
+	for _, loader := range []string{"a frozen binary that ranks may use", "this binary"} { // the change came during one launch, and before the next
+		assert.Contains(t, c.stderr, loader+" loads it from live storage, as by an RPATH; to freeze that path too, add --in-place /shared/fs/me/env,")
+	}
 	assert.Contains(t, c.stderr, `"/shared/fs/me/code/libmodel.so" has changed`)
 }
 

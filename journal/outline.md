@@ -22,13 +22,17 @@ It is made from the snapshots, so it cannot disagree with them. For an older rec
 ## Symlinks
 
 A snapshot for each target's directory would be thousands for uv, and one of their common directory would take all of uv's cache. So a snapshot of that directory has only the targets, and is laid over the live one.
-A directory is saved only if it has code near its top, since links to data and output are common. In place, a link to such code leads to the prefix.
+Links to data and output are common. At first a directory was saved whole if it had code near its top, but one `download.sh` or one copy of `train.py` then [froze data and checkpoints](bugs/frozen-link-freezes-results.md).
+So only a package, or a directory that an environment links to, is saved whole. Of any other, only the code is. In place, a link leads to the prefix if there is code at the very top of its target.
+For a linked script, the whole directory beside it could be the user's home. So its import lines are followed, by name.
 
 ## RPATHs
 
 The first plan was to refuse each job that has one and only the prefix. But a Python from pyenv or Spack finds its own `libpython` that way, so the README's first job would be refused to many users with two groups.
 `LD_LIBRARY_PATH` loses to `DT_RPATH`, and would give these libraries to every other program. So the outline lists the libraries that are loaded by such a path, with all that they load in turn.
-While their sizes and times are the frozen ones, the job runs. This is the one place where a live file of a frozen tree decides anything, and it can only fail the job. They are checked before each command, and again after it.
+While their sizes and times are the frozen ones, the job runs. This is the one place where a live file of a frozen tree decides anything, and it can only fail the job.
+At first any change refused the launch, [also for a library that the job never loads](bugs/unused-library-fails-frozen-job.md). Now the cache fails each read of a binary that leads to a library which had changed by the launch.
+The others are checked before each step and after each command, whether or not they are used: the kernel serves warmed files without asking, so the cache cannot tell. Rewriting RPATHs to `$ORIGIN` would serve all these jobs, but changes the binaries' bytes, and the new text does not always fit. It was not tried.
 A library that is opened by `dlopen` through an RPATH is not listed.
 
 ## Commands

@@ -58,6 +58,11 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 	}
+	for file, why := range spec.Barred {
+		if root, err = view.Bar(ctx, root, file, why); err != nil {
+			return nil, nil, fmt.Errorf("serve the frozen %q: %w", file, err)
+		}
+	}
 	return root, all, nil
 }
 
@@ -101,7 +106,7 @@ func (all layers) whole() (snapshots []*image.Snapshot) {
 
 // isFrozen reports whether a real path comes from a snapshot that `treecache submit` saved.
 func (all layers) isFrozen(spec *job.Spec, path string) bool {
-	return job.WithinBut(path, slices.Concat(spec.FrozenEnvironment, spec.FrozenCode), spec.Unfrozen) || slices.ContainsFunc(all, func(s layer) bool {
+	return job.WithinBut(path, slices.Concat(spec.FrozenEnvironment, spec.FrozenCode), spec.Unfrozen) || slices.Contains(spec.Mixed, path) || slices.ContainsFunc(all, func(s layer) bool {
 		return s.linked != nil && (job.WithinBut(path, s.linked.Whole, spec.Unfrozen) || s.HasFile(path))
 	})
 }

@@ -11,9 +11,11 @@ import (
 // A Library is a frozen file that a frozen binary loads by its ordinary path, as by an RPATH.
 // Unless that path is served in place, the binary gets the live file.
 type Library struct {
-	// Path is as the loader opens it, and By is the binary.
-	Path, By string
-	Version  Version
+	// Path is as the loader opens it.
+	Path string
+	// Loaders are the real paths of the binaries that lead to it, directly or by other such libraries.
+	Loaders []string
+	Version Version
 }
 
 // A Version tells one build of a library from another. An installer that only links to the file again changes neither part.
@@ -32,7 +34,7 @@ var origin = strings.NewReplacer("${ORIGIN}", "$ORIGIN")
 
 // libraries returns the Outline's.
 func (s *Survey) libraries() (found []Library) {
-	seen, resolved := map[string]bool{}, map[string]string{}
+	index, resolved := map[string]int{}, map[string]string{}
 	// find looks only among frozen files, since a binary may name a hundred directories.
 	find := func(dir, name string) File {
 		if _, known := resolved[dir]; !known {
@@ -46,8 +48,8 @@ func (s *Survey) libraries() (found []Library) {
 		return f
 	}
 	// load follows the binary at path. One that was loaded by its ordinary path finds its neighbours by theirs.
-	var load func(path string, b *Binary, ordinary bool)
-	load = func(path string, b *Binary, ordinary bool) {
+	var load func(first, path string, b *Binary, ordinary bool)
+	load = func(first, path string, b *Binary, ordinary bool) {
 		for _, name := range b.Needed {
 			searched := b.Searched
 			if strings.Contains(name, "/") {
@@ -64,10 +66,16 @@ func (s *Survey) libraries() (found []Library) {
 				if f.Binary == nil {
 					continue
 				}
-				if (ordinary || !relative) && !seen[f.Path] {
+				if !ordinary && relative {
+					break
+				}
+				if _, known := index[f.Path]; !known {
 					s.noteWay(file)
-					seen[f.Path], found = true, append(found, Library{file, path, f.Binary.version})
-					load(file, f.Binary, true)
+					index[f.Path], found = len(found), append(found, Library{Path: file, Version: f.Binary.version})
+				}
+				if l := &found[index[f.Path]]; len(l.Loaders) == 0 || l.Loaders[len(l.Loaders)-1] != first {
+					l.Loaders = append(l.Loaders, first)
+					load(first, file, f.Binary, true)
 				}
 				break
 			}
@@ -75,7 +83,7 @@ func (s *Survey) libraries() (found []Library) {
 	}
 	for _, f := range s.all.Files {
 		if f.Binary != nil && !s.Brief {
-			load(f.Path, f.Binary, false)
+			load(f.Path, f.Path, f.Binary, false)
 		}
 	}
 	return found

@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/prefetch/loader"
 )
 
 // This file finds the code outside the frozen trees that their symlinks lead to.
@@ -34,53 +32,87 @@ type Reach struct {
 	MountOf func(path string) (point string, served bool)
 	// Excluded are the paths that the user has left live.
 	Excluded []string
-	// Fits reports whether a directory is small enough to be the user's code.
-	Fits func(dir string) bool
+	// MostFiles and MostBytes bound what one symlink in the user's code may add.
+	MostFiles, MostBytes int64
 }
 
 // largestData is the most that a file may take which is no code, and which an environment's symlink leads to.
 const largestData = 256 << 20
 
+// A lead is a path that may lead to code.
+type lead struct {
+	// first is the frozen symlink by which it was found.
+	path, first string
+	// beside is the directory of that link's script, if it was found by the imports of that.
+	beside string
+}
+
 // Parts returns what the symlinks of the snapshots so far lead to. The caller saves each, and has s read it.
+// A package is saved whole. Of any other directory only the code is, since the rest may be data or results.
 func (s *Survey) Parts(r Reach) ([]Part, error) {
-	type link struct{ path, first string } // the first is the frozen one that leads to it
-	var links []link
+	var leads []lead
 	for _, f := range s.all.Files {
 		if f.Mode.Type() == fs.ModeSymlink {
-			links = append(links, link{f.Path, f.Path})
+			leads = append(leads, lead{path: f.Path, first: f.Path})
 		}
 	}
-	var whole []string
-	groups, ofEnvironment := map[string][]string{}, map[string]bool{}
-	for i := 0; i < len(links); i++ {
-		l := links[i]
+	var whole, sifted []string
+	groups, ofEnvironment, seen, added := map[string][]string{}, map[string]bool{}, map[lead]bool{}, map[string]size{}
+	for i := 0; i < len(leads); i++ {
+		l := leads[i]
 		end, live := s.follow(l.path)
 		point, served := r.MountOf(end)
 		if _, frozen := s.all.at(end); frozen || !served || job.WithinAny(end, whole) || job.WithinAny(end, r.Excluded) || job.Within(l.first, end) {
 			continue
 		}
 		info, err := os.Stat(end)
-		inEnvironment := job.WithinAny(l.first, s.environment)
-		switch {
-		case err != nil: // the link leads nowhere, or to what is closed to the user
-			continue
-		case info.IsDir() && holdsCode(end):
-			if !inEnvironment && !r.Fits(end) {
-				return nil, fmt.Errorf("the symlink %q leads to %q, which holds code but is too large to freeze; leave it live with --exclude %s", l.first, end, shellescape.Quote(l.first))
-			}
-			for _, path := range linksIn(end) {
-				links = append(links, link{path, l.first})
-			}
-			whole, live, ofEnvironment[end] = append(whole, end), nil, inEnvironment
-		case !info.Mode().IsRegular(), (!inEnvironment || info.Size() > largestData) && !isCode(end, info.Mode()):
+		if err != nil { // the link leads nowhere, or to what is closed to the user
 			continue
 		}
-		group := groupOf(end, l.first, point)
-		groups[group] = append(groups[group], end)
-		for _, link := range live { // such as a library's other names
-			if to, _ := s.follow(link); to == end && filepath.Dir(link) == filepath.Dir(end) {
-				groups[group] = append(groups[group], link)
+		inEnvironment := job.WithinAny(l.first, s.environment)
+		var next []string
+		group, taken := groupOf(end, l.first, point), size{1, info.Size()}
+		isWhole := info.IsDir() && inEnvironment && holdsCode(end)
+		if !inEnvironment && isPackage(end) {
+			taken = r.sizeOf(end)
+			isWhole = r.allows(taken)
+		}
+		switch {
+		case isWhole:
+			next = filesIn(end, func(e fs.DirEntry) bool { return e.Type() == fs.ModeSymlink })
+			whole, ofEnvironment[end] = append(whole, end), inEnvironment
+			groups[group] = append(groups[group], end)
+		case info.IsDir() && !isEnvironment(end) && holdsCode(end):
+			next, taken, sifted = mayBeCodeIn(end), size{}, append(sifted, end)
+		case info.Mode().IsRegular() && (inEnvironment && info.Size() <= largestData || isCode(end, info.Mode())):
+			groups[group] = append(groups[group], end)
+			for _, link := range live { // such as a library's other names
+				if to, _ := s.follow(link); to == end && (filepath.Dir(link) == filepath.Dir(end) || slices.Contains(sifted, filepath.Dir(link))) {
+					its := groupOf(link, l.first, point)
+					groups[its] = append(groups[its], link)
+				}
 			}
+			if !inEnvironment && l.path == l.first {
+				l.beside = filepath.Dir(end)
+			}
+		default:
+			continue
+		}
+		if dir := filepath.Dir(l.path); (isWhole || !info.IsDir()) && slices.Contains(sifted, dir) && !slices.Contains(s.all.Mixed, dir) {
+			s.all.Mixed = append(s.all.Mixed, dir)
+		}
+		if seen[lead{end, l.first, l.beside}] {
+			continue
+		}
+		seen[lead{end, l.first, l.beside}] = true
+		if added[l.first] = added[l.first].plus(taken); !inEnvironment && !r.allows(added[l.first]) {
+			return nil, fmt.Errorf("the symlink %q leads to more code than can be frozen; leave it live with --exclude %s", l.first, shellescape.Quote(l.first))
+		}
+		if l.beside != "" && (isWhole || !info.IsDir()) {
+			next = append(next, importedBy(end, l.beside)...)
+		}
+		for _, path := range next {
+			leads = append(leads, lead{path, l.first, l.beside})
 		}
 	}
 	for _, dir := range whole {
@@ -90,6 +122,7 @@ func (s *Survey) Parts(r Reach) ([]Part, error) {
 			s.code = append(s.code, dir)
 		}
 	}
+	s.code = append(s.code, job.Outermost(sifted)...)
 	return partsOf(groups, whole), nil
 }
 
@@ -131,49 +164,4 @@ func partsOf(groups map[string][]string, whole []string) (parts []Part) {
 		parts = append(parts, p)
 	}
 	return parts
-}
-
-func linksIn(dir string) (links []string) {
-	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error { // the save reports what cannot be read
-		if err == nil && e.Type() == fs.ModeSymlink {
-			links = append(links, path)
-		}
-		return nil
-	})
-	return links
-}
-
-func isNamedAsCode(path string) bool { return job.IsScript(path) || library.MatchString(path) }
-
-// isCode reports whether a regular file is a script, a library or a program.
-func isCode(file string, mode fs.FileMode) bool {
-	if isNamedAsCode(file) || mode&0o111 == 0 {
-		return isNamedAsCode(file)
-	}
-	head := Layout{}.Head(file) // some storage marks every file as executable
-	return strings.HasPrefix(head, "#!") || loader.Loads([]byte(head))
-}
-
-// holdsCode reports whether there is code near the top of dir. That may be a data set, so it reads few names.
-func holdsCode(top string) bool {
-	const deepest, mostNames, mostDirs = 2, 500, 20
-	dirs := []string{top}
-	for i := 0; i < min(len(dirs), mostDirs); i++ {
-		dir, err := os.Open(dirs[i])
-		if err != nil {
-			continue
-		}
-		entries, _ := dir.ReadDir(mostNames) // the rest cannot be saved either
-		dir.Close()
-		for _, e := range entries {
-			path := filepath.Join(dirs[i], e.Name())
-			switch {
-			case e.IsDir() && e.Name()[0] != '.' && strings.Count(path[len(top):], "/") <= deepest:
-				dirs = append(dirs, path)
-			case !e.IsDir() && (isNamedAsCode(path) || filepath.Base(dirs[i]) == "bin"):
-				return true
-			}
-		}
-	}
-	return false
 }

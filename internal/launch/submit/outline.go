@@ -2,10 +2,12 @@ package submit
 
 import (
 	"context"
-	"io/fs"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 
+	"kestrel.example/treecache/internal/image/save"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/launch/software"
@@ -27,8 +29,8 @@ func (r Request) complete(ctx context.Context, s store, record *Record) error {
 			point, _ := mounts.Shared(path)
 			return point, software.Servable(mounts)(path)
 		},
-		Excluded: slices.DeleteFunc(slices.Clone(record.Live), record.isCondasOwn),
-		Fits:     fits,
+		Excluded:  slices.DeleteFunc(slices.Clone(record.Live), record.isCondasOwn),
+		MostFiles: mostFiles, MostBytes: mostBytes,
 	})
 	if err != nil {
 		return err
@@ -42,7 +44,9 @@ func (r Request) complete(ctx context.Context, s store, record *Record) error {
 		} else { // which would walk all else there
 			record.Versions[part.Dir], err = r.versionOf(ctx, s, part.Dir)
 		}
-		if err != nil {
+		if errors.As(err, new(save.ChangedError)) {
+			return fmt.Errorf("%w. To leave what is there live, name the symlink that leads there with --exclude", err)
+		} else if err != nil {
 			return err
 		}
 		if err := survey.Read(ctx, record.Versions[part.Dir]); err != nil {
@@ -57,23 +61,6 @@ func (r Request) complete(ctx context.Context, s store, record *Record) error {
 // isCondasOwn reports whether path is where conda's base keeps its other environments, or its downloads.
 func (r *Record) isCondasOwn(path string) bool {
 	return slices.Contains(r.Environment, filepath.Dir(path)) && slices.Contains([]string{"envs", "pkgs"}, filepath.Base(path))
-}
-
-// fits reports whether dir is within the limits for a directory of code.
-func fits(dir string) bool {
-	var files, bytes int64
-	return filepath.WalkDir(dir, func(_ string, e fs.DirEntry, err error) error {
-		if err != nil { // the save reports what cannot be read
-			return nil
-		}
-		if info, err := e.Info(); err == nil {
-			files, bytes = files+1, bytes+info.Size()
-		}
-		if files > mostFiles || bytes > mostBytes {
-			return fs.ErrInvalid
-		}
-		return nil
-	}) == nil
 }
 
 func (r *Record) readInto(ctx context.Context, survey *outline.Survey) error {

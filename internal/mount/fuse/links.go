@@ -129,7 +129,7 @@ func (fs *fileSystem) frozenLink(ctx context.Context, link string, node view.Nod
 	case err != nil || !fs.IsFrozen(at) || job.WithinAny(at, fs.InPlace):
 		return nil, nil
 	}
-	return retargeted{node, job.SitePrefix + at, false}, nil // which target takes for this mount
+	return retargeted{node, fs.Dir + at, false}, nil
 }
 
 // leadsToSource reports whether a symlink among an environment's packages leads to code that the user can change, and has not

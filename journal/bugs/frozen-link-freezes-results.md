@@ -1,0 +1,13 @@
+# A linked directory of results was frozen
+
+Case: `frozen-link-freezes-results`. Status: fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A run had left a copy of its script there. The next job resumed from an old checkpoint, with exit 0.
+
+**Cause.** Since 2b59af1c, one script near its top had a linked directory saved whole.
+
+**Fix.** [Only its code and packages are saved](../outline.md#symlinks), and `submit` says where.
+
+**Test.** `TestOnlyTheCodeOfALinkedDirectoryIsFrozen`.

@@ -1,0 +1,13 @@
+# A link to results that were being written kept a job from being submitted
+
+Case: `frozen-link-to-output-blocks-submit`. Status: fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A run was writing its log beside a copy of its script, and `submit` said to try again.
+
+**Cause.** Since 2b59af1c, one script near its top had a linked directory saved whole.
+
+**Fix.** [Only its code and packages are saved](../outline.md#symlinks), and `submit` says where. A name that is made beside such a script during the save still stops it, and the message then names `--exclude`.
+
+**Test.** `TestOnlyTheCodeOfALinkedDirectoryIsFrozen`.

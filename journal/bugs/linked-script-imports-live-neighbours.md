@@ -1,0 +1,13 @@
+# A frozen script that is a symlink imported live modules
+
+Case: `linked-script-imports-live-neighbours`. Status: fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The script was the frozen one, the module beside it was the edited one, and the job exited 0.
+
+**Cause.** Python searches the directory of the script's real path, and only the script was saved.
+
+**Fix.** What its import lines name there is saved too, with what that imports in turn. A module whose name is computed stays live.
+
+**Test.** `TestOnlyTheCodeOfALinkedDirectoryIsFrozen`.

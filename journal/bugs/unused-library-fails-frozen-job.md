@@ -1,0 +1,13 @@
+# A frozen job failed for a library that it never loads
+
+Case: `unused-library-fails-frozen-job`. Status: fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An extension had an RPATH into the environment. Its library was upgraded while the job waited, and the launch was refused.
+
+**Cause.** Since 2b59af1c, the launch checked the libraries of all frozen binaries.
+
+**Fix.** The launch goes on, and [only a read of such a binary fails the job](../outline.md#rpaths). A change while the job runs still fails it at its end.
+
+**Test.** `TestNoFrozenBinaryLoadsAChangedLibrary`.
