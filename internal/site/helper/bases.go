@@ -2,6 +2,7 @@ package helper
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,9 @@ import (
 	"log"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -118,10 +121,17 @@ func makeCallersBase(c *net.UnixConn) (err error) {
 		return err
 	}
 	ranges, _ := os.ReadFile("/etc/subuid") // a machine need have none
-	if isSubordinate(int(caller.Uid), string(ranges)) {
-		return fmt.Errorf("user %d is in a range of /etc/subuid", caller.Uid)
+	if isSubordinate(int(caller.Uid), string(ranges)) && !isUser(int(caller.Uid)) {
+		return fmt.Errorf("user %d is in a range of /etc/subuid, and `getent passwd` does not know it", caller.Uid)
 	}
 	return makeBase(int(caller.Uid))
+}
+
+// isUser asks the name service, whose IDs may overlap the ranges that useradd gives to local accounts.
+func isUser(uid int) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), listenerGrace)
+	defer cancel()
+	return exec.CommandContext(ctx, "/usr/bin/getent", "passwd", strconv.Itoa(uid)).Run() == nil
 }
 
 // isSubordinate reports whether /etc/subuid lends uid to a user's containers. With those, one user could ask for 65,536 mounts.
