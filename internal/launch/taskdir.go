@@ -25,6 +25,7 @@ import (
 	"kestrel.example/treecache/internal/sys/mounttable"
 	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/sys/symlinks"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // slurmstepd enters a task's directory while its real user is root, whom a centre's cache keeps out. It then starts the task in /tmp,
@@ -44,7 +45,7 @@ func SrunProlog(ctx context.Context) error {
 	}
 	// Slurm would start the tasks all the same, and only then kill them. To kill srun now would leave the step holding its CPUs.
 	defer step.outwaitCredential(ctx)
-	cancel := exec.CommandContext(ctx, step.commands+"/scancel", wrap.SchedulersJob()+"."+os.Getenv(stepVariable))
+	cancel := exec.CommandContext(ctx, step.commands+"/scancel", hookedStepID())
 	return errors.Join(unix.Prlimit(os.Getppid(), unix.RLIMIT_LOCKS, &refusedMark, nil), cancel.Run())
 }
 
@@ -111,7 +112,11 @@ func (s hookedStep) hasOwnProlog() bool {
 func (s hookedStep) refuse(ctx context.Context) bool {
 	why, leavesForTmp := "", false
 	tmp, _ := filepath.EvalSymlinks("/tmp") // Slurm itself needs that
-	for _, dir := range taskDirs(s.srun) {
+	dirs := taskDirs(s.srun)
+	if s.startsMPIDaemons() {
+		dirs, leavesForTmp = nil, true
+	}
+	for _, dir := range dirs {
 		if leadsIntoCache(dir) || s.isCoveredElsewhere(ctx, dir) {
 			why = cannotEnter(dir).Error()
 			break
@@ -126,12 +131,25 @@ func (s hookedStep) refuse(ctx context.Context) bool {
 			}
 		}
 	}
-	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, wrap.SchedulersJob(), refusalFile(), why)) || why == "" {
+	if why == "" && leavesForTmp {
+		_ = s.send(ctx, hookedStepID(), refusalFile(), "") // a host that lacks it goes by the task's PWD
+	}
+	if why == "" || !hasHolders(s.send(ctx, wrap.SchedulersJob(), refusalFile(), why)) {
 		return false
 	}
 	fmt.Fprintln(os.Stderr, "treecache:", why)
 	return true
 }
+
+// startsMPIDaemons reports whether the step is mpirun's. Its daemons may start in /tmp, since they enter the ranks' directory as the user.
+func (s hookedStep) startsMPIDaemons() bool {
+	line, _ := cmdline.Parse(s.srun.Command) // or else it has no program
+	_, ranks := line.Split()
+	return len(ranks) > 0 && slices.Contains(job.MPIDaemons, filepath.Base(ranks[0]))
+}
+
+// hookedStepID is JOB.STEP.
+func hookedStepID() string { return wrap.SchedulersJob() + "." + os.Getenv(stepVariable) }
 
 // isCoveredElsewhere asks the step's hosts whether the way to dir leads through one of their covers, if srun cannot see those itself.
 func (s hookedStep) isCoveredElsewhere(ctx context.Context, dir string) bool {
@@ -146,7 +164,7 @@ func (s hookedStep) isCoveredElsewhere(ctx context.Context, dir string) bool {
 		return target
 	})
 	return slices.ContainsFunc(ends, func(end string) bool {
-		return errors.Is(s.send(ctx, wrap.SchedulersJob()+"."+os.Getenv(stepVariable), rpc.Covers+end+"/probe", ""), unix.ENOTDIR)
+		return errors.Is(s.send(ctx, hookedStepID(), rpc.Covers+end+"/probe", ""), unix.ENOTDIR)
 	})
 }
 
@@ -196,6 +214,9 @@ func CheckJobsDir() error {
 	return cmp.Or(err, checkInput(j.Input), checkWorkDir(j.WorkDir))
 }
 
+// outputPatience is less than the prolog gives RefuseScript, since that would be run again.
+const outputPatience = 4 * time.Second
+
 // RefuseScript is run before such a job starts, and puts the reason in its output if it has a batch script. It fails if Slurm does not answer.
 func RefuseScript(ctx context.Context) error {
 	j, _ := rpc.ReadJob() // then it has no directory
@@ -204,11 +225,18 @@ func RefuseScript(ctx context.Context) error {
 	if files == nil {
 		return err
 	}
-	output, err := os.OpenFile(cmp.Or(files[1], files[2]), os.O_WRONLY|os.O_APPEND|os.O_CREATE|unix.O_NONBLOCK, 0o600)
-	if err == nil {
+	_, _ = timed.Call(outputPatience, func() (int, error) { // the job is refused all the same
+		file := cmp.Or(files[1], files[2])
+		if leadsIntoCache(file) { // which takes no write, and answers nothing until the prolog has ended
+			return 0, nil
+		}
+		output, err := os.OpenFile(file, os.O_WRONLY|os.O_APPEND|os.O_CREATE|unix.O_NONBLOCK, 0o600)
+		if err != nil {
+			return 0, err
+		}
 		defer output.Close()
-		_, _ = fmt.Fprintln(output, "treecache:", CheckJobsDir()) // there is no other way to tell
-	}
+		return fmt.Fprintln(output, "treecache:", CheckJobsDir())
+	})
 	return nil
 }
 

@@ -114,7 +114,7 @@ func (f *finder) lookUpPython(l *Lookups, points []string) {
 func (f *finder) lookUpOpenMPI(l *Lookups, byMPI bool) {
 	home := f.typedSetting("HOME")
 	if home != "" && slices.ContainsFunc(f.paths("PATH"), func(dir string) bool {
-		return (byMPI || f.serves(dir)) && slices.ContainsFunc(mpiDaemons, func(name string) bool { return f.Layout.CanRun(dir + "/" + name) })
+		return (byMPI || f.serves(dir)) && slices.ContainsFunc(job.MPIDaemons, func(name string) bool { return f.Layout.CanRun(dir + "/" + name) })
 	}) && f.lookUp(l, home+"/.openmpi", "~/.openmpi") {
 		f.lookUp(l, home+"/.pmix", "~/.pmix")
 		l.Settings = append(l.Settings, "HOME="+job.PrefixMark+home)
