@@ -60,6 +60,8 @@ type Relocation struct {
 	// Saved are the trees of saved snapshots that are not in place. Only the prefix leads
 	// to what was saved, so every argument and variable that leads there gains it.
 	Saved []string
+	// FrozenCode is the Spec's.
+	FrozenCode []string
 	// InPlace are the directories that ranks see in place, with and without symlinks resolved.
 	InPlace []string
 	// Frozen says that a flag has made software read-only, relocated or not.
@@ -74,6 +76,7 @@ type Relocation struct {
 // does, unless that is a mount point, since the directories on the way to a bind are real storage.
 func (s *Spec) Relocation() Relocation {
 	m := Relocation{Except: slices.Concat(s.RequiredInPlace, s.Excluded), InPlace: slices.Clone(s.InPlace), Frozen: len(s.Trees)+len(s.SavedDirs) > 0}
+	m.FrozenCode = s.FrozenCode
 	m.SitePrefix, m.Unchecked = s.SitePrefix, s.File != "" || s.UnknownProgram
 	for _, t := range s.Trees {
 		inPlace := WithinAny(t.Real, s.InPlace)
@@ -123,6 +126,11 @@ func (m Relocation) Relocates(path string, p Program) bool {
 // programs are then started from ScriptsDir, where they do not lead back to storage.
 func (m Relocation) StartsInTwin(bin string) bool {
 	return slices.ContainsFunc(m.Environments, func(e Environment) bool { return e.Path+"/bin" == bin && WithinAny(e.Real+"/bin", m.Saved) })
+}
+
+// RelocatesEmptyEntry reports whether an empty entry of PYTHONPATH, as `PYTHONPATH=DIR:$PYTHONPATH` leaves, becomes workDir under the prefix.
+func (m Relocation) RelocatesEmptyEntry(workDir string, p Program) bool {
+	return WithinAny(workDir, m.FrozenCode) && m.Relocates(workDir, p)
 }
 
 // Entrance returns what must follow the prefix in place of an absolute path that is relocated.

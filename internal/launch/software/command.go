@@ -130,6 +130,7 @@ func (c rankCheck) checkSearchPaths() (err error) {
 		for _, entry := range c.search.entriesFor(c.program, name) {
 			switch relative := !filepath.IsAbs(job.Fill([]string{entry}, "")[0]); {
 			case name == "PATH", name != "PYTHONPATH" && entry == "": // checkOwnWords has the program, and most empty entries are slips
+			case entry == "" && c.Relocation.RelocatesEmptyEntry(c.workDir, c.program):
 			case relative && (name != job.PreloadVariable || strings.Contains(entry, "/")):
 				err = cmp.Or(err, c.checkSearched(filepath.Join(c.workDir, entry)))
 			case !relative && c.program.File != "": // or else each step is checked

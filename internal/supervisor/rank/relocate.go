@@ -230,6 +230,9 @@ func (m *relocator) setting(setting string) string {
 	}
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {
+		if name == "PYTHONPATH" && value != "" && dir == "" && m.RelocatesEmptyEntry(m.workDir, m.program) {
+			dir = m.workDir
+		}
 		// A relative entry follows each process's own directory, and so stays, unless only the prefix leads to what was saved there.
 		if absolute := filepath.IsAbs(dir); absolute || name == "PYTHONPATH" && dir != "" && len(m.Saved) > 0 {
 			if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) && (absolute || job.WithinAny(full, m.Saved)) {
