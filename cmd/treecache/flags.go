@@ -26,6 +26,8 @@ type jobFlags struct {
 	packsDir               string
 	// steps says that the cache will serve whatever ranks are launched while it runs.
 	steps bool
+	// lostSitePrefix says that the plan may not count on a centre's prefix, since the launch has tried for it.
+	lostSitePrefix bool
 	// isScript is for software.Search. It is nil where the command can only be the ranks' own.
 	isScript func(isShell bool) bool
 	// noFind leaves the software to what the user names.
@@ -38,6 +40,8 @@ type jobFlags struct {
 	layout outline.Layout
 	// found is set by plan.
 	found software.Found
+	// coverInPlace are the directories that need --in-place, if found.Cover is to be cached.
+	coverInPlace []string
 }
 
 func (f *jobFlags) register(c *cobra.Command) {

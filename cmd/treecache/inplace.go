@@ -13,13 +13,15 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 // mayPlace is for software.Search. A site installation needs no namespace, and a dry run may be on its login node.
 func (f *jobFlags) mayPlace(spec *job.Spec, isScript bool) bool {
-	atSite := spec.Lasting || f.steps && (launch.SitePrefixIsFree() || f.dryRun && job.AtSite())
+	atSite := spec.Lasting || f.steps && !f.lostSitePrefix && (launch.SitePrefixIsFree() || f.dryRun && job.AtSite())
 	return atSite || barToNamespace(spec, isScript) == nil
 }
 
@@ -45,6 +47,29 @@ func barToNamespace(spec *job.Spec, isScript bool, dirs ...string) error {
 var checkMachine = sync.OnceValue(mountns.Check)
 
 const namespaceRisk = "Ranks then run in a user namespace, where a copy of a file (as by cp -p) loses your other groups, and so can become readable by all of your primary group"
+
+// placedByAdvice plans the launch as if --software named all that it leaves on storage, and returns the directories
+// for which that launch would be told to add --in-place.
+func (f *jobFlags) placedByAdvice(spec *job.Spec, command []string, search software.Search) []string {
+	if len(f.found.Cover) == 0 || f.found.Script || !hasFurtherGroup() || f.mayPlace(spec, false) {
+		return nil
+	}
+	advised := f.Spec
+	advised.Software, advised.Snapshots = slices.Concat(f.Software, f.found.Cover), spec.Snapshots
+	savedDirs := map[string]string{}
+	for i, version := range spec.Snapshots {
+		savedDirs[version] = spec.SavedDirs[i]
+	}
+	search.MayPlace = func(bool) bool { return false }
+	placed, _ := timed.Call(spec.Patience(), func() ([]string, error) { // the job needs no advice
+		trial, err := job.Plan(advised, command, nil, func(version string) (string, string, error) { return version, savedDirs[version], nil })
+		if err != nil {
+			return nil, err
+		}
+		return software.Find(trial, search).AllInPlace(), nil
+	})
+	return placed
+}
 
 func inPlaceFlags(dirs []string) (flags []string) {
 	for _, dir := range dirs {

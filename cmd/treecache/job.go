@@ -110,6 +110,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 			spec.SavedInput = append(spec.SavedInput, info.Dir)
 		}
 	}
+	f.coverInPlace = f.placedByAdvice(spec, plain, search)
 	if f.dryRun {
 		return nil, f.describe(spec, command, mounts)
 	}

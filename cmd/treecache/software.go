@@ -135,6 +135,9 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	} else if len(f.found.Cover) > 0 {
 		say("each node reads that for itself. To cache it too, read-only:%s", change("add the flags", f.coveringFlags()...))
 	}
+	if len(f.coverInPlace) > 0 {
+		say("--in-place has a risk. %s", namespaceRisk)
+	}
 	// A launch that has the flag already leaves this to its report, which says so if a write is refused.
 	if job.WithinAny(f.found.WorkDir, f.found.Cover) || f.dryRun && job.WithinAny(f.found.WorkDir, f.found.Named) {
 		say("files that your code finds through __file__ are read-only with --software; write output by a relative or ordinary path")
@@ -149,12 +152,14 @@ func (f *jobFlags) coveringFlags() []string {
 	var added []string
 	cwd, _ := syscall.Getwd()
 	for _, dir := range f.found.Cover {
-		if dir == cwd {
+		if job.WithinAny(dir, f.coverInPlace) {
+			continue
+		} else if dir == cwd {
 			dir = "."
 		}
 		added = append(added, "--software", dir)
 	}
-	return added
+	return append(added, inPlaceFlags(f.coverInPlace)...)
 }
 
 // walkCost counts the directories of shared storage on the way down to dirs.

@@ -105,6 +105,9 @@ type Fleet struct {
 	unclean []error
 }
 
+// ErrNoSitePrefix says that the plan has counted on a centre's prefix, which the launch has not got. Nothing has been started.
+var ErrNoSitePrefix = errors.New("this launch does without " + job.SitePrefix)
+
 // Start runs the job's nodes on a, and returns when most are ready and the rest
 // have had their chance. It fills in spec.Nodes. The nodes outlive ctx, until Stop.
 func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
@@ -117,7 +120,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	}
 	if f.Namespaced && !spec.SitePrefix {
 		if err := o.CheckNamespace(); err != nil {
-			return nil, errors.Join(fmt.Errorf("this launch does without %s:\n%w", job.SitePrefix, err), f.release())
+			return nil, errors.Join(fmt.Errorf("%w:\n%w", ErrNoSitePrefix, err), f.release())
 		}
 	}
 	if f.Namespaced && !spec.SitePrefix && SitePrefixIsFree() { // which the plan has counted on
