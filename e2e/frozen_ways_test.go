@@ -131,23 +131,21 @@ func TestNoFrozenBinaryLoadsAChangedLibrary(t *testing.T) {
 	c := asFreezer(t, `link() { echo "int version(void), printf(const char *, ...); int $1(void) { return !printf(\"%d\\n\", version()); }" | gcc -xc - "${@:2}"; }
 build ~/env/lib/libdeep.so 1; echo 'int x;' | gcc -shared -xc - -Wl,--no-as-needed -L ~/env/lib -ldeep '-Wl,-rpath,$ORIGIN' -o ~/env/lib/libsolver.so
 link call -shared -fPIC -Wl,--no-as-needed -L ~/env/lib -lsolver -Wl,-rpath,$HOME/env/lib -o $packages/native.so
-echo "import ctypes, os, sys; ctypes.CDLL(sys.prefix + '/lib/$python/site-packages/native.so').call(); os.system(sys.argv[1] if sys.argv[1:] else '')" >train.py
+export PYTHONUNBUFFERED=1; echo "import ctypes, os, sys; ctypes.CDLL(sys.prefix + '/lib/$python/site-packages/native.so').call(); os.system(sys.argv[1] if sys.argv[1:] else '')" >train.py
 held a <<END
 try -- srun python train.py
-try -- srun python train.py 'touch ~/env/lib/libdeep.so'
+try -- srun python train.py 'mv ~/libnew.so ~/env/lib/libdeep.so; python train.py'
 try -- srun python train.py
-try -- srun python -c 'print("unused")'
+try -- srun python -c 'import os, sys; os.stat(sys.prefix + "/lib/$python/site-packages/native.so"); print("unused"); os.system("touch ~/env/lib/libsolver.so")'
 try --in-place ~/env -- srun python train.py
 END
-release; rm $packages/native.so
+build ~/libnew.so 22; release; rm $packages/native.so
 build libmodel.so 1; link main -L. -lmodel -Wl,-rpath,$PWD -o solver
 held b --software . <<<'try -- srun ./solver; mv libnew.so libmodel.so; try -- srun ./solver; try --in-place . -- srun ./solver'
 build libnew.so 22
 release`)
 	assert.Equal(t, "1\n1\nrefused\nrefused\nunused\n1\n1\nrefused\n1\n", c.stdout, c.stderr)
-	for _, loader := range []string{"a frozen binary that ranks may use", "this binary"} { // the change came during one launch, and before the next
-		assert.Contains(t, c.stderr, loader+" loads it from live storage, as by an RPATH; to freeze that path too, add --in-place /shared/fs/me/env,")
-	}
+	assert.Contains(t, c.stderr, "add --in-place /shared/fs/me/env,")
 	assert.Contains(t, c.stderr, `"/shared/fs/me/code/libmodel.so" has changed`)
 }
 

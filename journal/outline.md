@@ -31,8 +31,10 @@ For a linked script, the whole directory beside it could be the user's home. So 
 The first plan was to refuse each job that has one and only the prefix. But a Python from pyenv or Spack finds its own `libpython` that way, so the README's first job would be refused to many users with two groups.
 `LD_LIBRARY_PATH` loses to `DT_RPATH`, and would give these libraries to every other program. So the outline lists the libraries that are loaded by such a path, with all that they load in turn.
 While their sizes and times are the frozen ones, the job runs. This is the one place where a live file of a frozen tree decides anything, and it can only fail the job.
-At first any change refused the launch, [also for a library that the job never loads](bugs/unused-library-fails-frozen-job.md). Now the cache fails each read of a binary that leads to a library which had changed by the launch.
-The others are checked before each step and after each command, whether or not they are used: the kernel serves warmed files without asking, so the cache cannot tell. Rewriting RPATHs to `$ORIGIN` would serve all these jobs, but changes the binaries' bytes, and the new text does not always fit. It was not tried.
+At first they were all checked before and after each command, which [failed jobs for a library that they never load](bugs/unused-library-fails-frozen-job.md).
+4058b85b failed only the reads of binaries whose libraries had changed by the launch. But an install during the job still failed it, since the kernel serves warmed files without asking.
+Now the kernel keeps no lookup of such a binary, and the mount checks its libraries at each open or exec. That costs storage one more open of each library for each process that loads it. A library that is overwritten after it was mapped goes unnoticed.
+Rewriting RPATHs to `$ORIGIN` would serve the jobs that do load one, but changes the binaries' bytes, and the new text does not always fit. It was not tried.
 A library that is opened by `dlopen` through an RPATH is not listed.
 
 ## Commands

@@ -191,9 +191,6 @@ func runOn(ctx context.Context, cache wrap.Cache, command []string) error {
 	case status.ExitStatus() != 0:
 		return exitStatus(status.ExitStatus())
 	}
-	if installed, _ := cache.Installed(); installed != nil { // or else the cache has ended, and fails the job by itself
-		return installed.CheckLibraries() // which ranks may have loaded at any time
-	}
 	return nil
 }
 

@@ -68,8 +68,8 @@ type Spec struct {
 	Linked []Linked
 	// Mixed are the directories of which that has only the code. A frozen symlink to one must lead to the cache.
 	Mixed []string
-	// Barred are frozen binaries that ranks must not read, each with the reason.
-	Barred map[string]string
+	// Libraries are the frozen ones that are loaded from live storage.
+	Libraries []Library
 	// SavedNames are other names of those, or of their parts. They are sought only where the prefix alone serves them.
 	SavedNames []Tree
 	// UnknownProgram says that the launch has not found the ranks' program, which only a snapshot may have.

@@ -128,6 +128,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	}
 	if len(spec.FrozenEnvironment)+len(spec.FrozenCode) > 0 {
 		options.IsFrozen = func(path string) bool { return saved.isFrozen(spec, path) }
+		options.Loaders = fuse.LoadersOf(spec.Libraries, options.IsFrozen)
 	}
 	options.Unlocked = func(ctx context.Context, file string) error {
 		if spec.Saved(file) && isSaved(snapshots, file) || job.WithinAny(file, []string{job.RankDir, job.ScriptsDir}) {

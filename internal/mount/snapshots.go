@@ -58,11 +58,6 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 	}
-	for file, why := range spec.Barred {
-		if root, err = view.Bar(ctx, root, file, why); err != nil {
-			return nil, nil, fmt.Errorf("serve the frozen %q: %w", file, err)
-		}
-	}
 	return root, all, nil
 }
 

@@ -8,6 +8,6 @@ Case: `unused-library-fails-frozen-job`. Status: fixed.
 
 **Cause.** Since 2b59af1c, the launch checked the libraries of all frozen binaries.
 
-**Fix.** The launch goes on, and [only a read of such a binary fails the job](../outline.md#rpaths). A change while the job runs still fails it at its end.
+**Fix.** A library is checked [only when a process opens or runs a binary that loads it](../outline.md#rpaths).
 
 **Test.** `TestNoFrozenBinaryLoadsAChangedLibrary`.

@@ -1,39 +1,16 @@
 package outline
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 
-	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 )
-
-// A Library is a frozen file that a frozen binary loads by its ordinary path, as by an RPATH.
-// Unless that path is served in place, the binary gets the live file.
-type Library struct {
-	// Path is as the loader opens it.
-	Path string
-	// Loaders are the real paths of the binaries that lead to it, directly or by other such libraries.
-	Loaders []string
-	Version Version
-}
-
-// A Version tells one build of a library from another. An installer that only links to the file again changes neither part.
-type Version struct {
-	Size     int64
-	Modified item.Timestamp
-}
-
-// HasChanged reports whether the ordinary path now leads to another file than was frozen, or to none.
-func (l Library) HasChanged() bool {
-	info, err := os.Stat(l.Path)
-	return err != nil || l.Version != Version{info.Size(), item.TimestampOf(info.ModTime())}
-}
 
 var origin = strings.NewReplacer("${ORIGIN}", "$ORIGIN")
 
 // libraries returns the Outline's.
-func (s *Survey) libraries() (found []Library) {
+func (s *Survey) libraries() (found []job.Library) {
 	index, resolved := map[string]int{}, map[string]string{}
 	// find looks only among frozen files, since a binary may name a hundred directories.
 	find := func(dir, name string) File {
@@ -71,7 +48,7 @@ func (s *Survey) libraries() (found []Library) {
 				}
 				if _, known := index[f.Path]; !known {
 					s.noteWay(file)
-					index[f.Path], found = len(found), append(found, Library{Path: file, Version: f.Binary.version})
+					index[f.Path], found = len(found), append(found, job.Library{Path: file, Version: f.Binary.version})
 				}
 				if l := &found[index[f.Path]]; len(l.Loaders) == 0 || l.Loaders[len(l.Loaders)-1] != first {
 					l.Loaders = append(l.Loaders, first)

@@ -12,6 +12,8 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // An Outline is kept in a job's record.
@@ -25,7 +27,7 @@ type Outline struct {
 	// Hooked are the directories of the user's code that an import hook names, unless that is setuptools'.
 	Hooked []string
 	// Libraries are those that are loaded by their ordinary paths.
-	Libraries []Library
+	Libraries []job.Library
 }
 
 // A File is anything that has a name.
@@ -43,7 +45,7 @@ type File struct {
 // A Binary has the names of its libraries, and the directories in which it seeks them.
 type Binary struct {
 	Needed, Searched []string
-	version          Version
+	version          job.Build
 }
 
 // binaryText is the Text of a file that holds none.

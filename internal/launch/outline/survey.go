@@ -125,7 +125,7 @@ func (s *Survey) describe(f *File, c *content) {
 		f.Text = strings.Join(lines[:min(2, len(lines))], "")
 	case loader.Loads([]byte(head)):
 		plan := loader.PlanFor(c)
-		f.Text, f.Binary = binaryText, &Binary{plan.Needed, plan.Searched, Version{c.Entry().Size, c.Entry().Mtime}}
+		f.Text, f.Binary = binaryText, &Binary{plan.Needed, plan.Searched, job.Build{Size: c.Entry().Size, Modified: c.Entry().Mtime}}
 	case strings.Contains(head, binaryText):
 		f.Text = binaryText
 	case head != "":

@@ -121,6 +121,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	if isPipe(found) {
 		err = refuseOpenOfPipe(w.Question)
 	}
+	libraries := fs.Loaders.of(w.Question, found)
+	if err == nil && byRank && libraries != nil {
+		err = fs.checkLibraries(w, libraries)
+	}
 	w.Finish(err, found)
 	if byRank {
 		fs.Counters.lookups.Add(1)
@@ -132,7 +136,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		if err != nil {
 			return fs.fail(w, err)
 		}
-		if !byAll || startable || isPipe(found) || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
+		if !byAll || startable || isPipe(found) || libraries != nil || byRank && found.IsFile() && !fs.convoy.pass(w.Question) {
 			out.EntryValid = 0
 		}
 		out.NodeId = fs.inodes.hold(dir, name, child)

@@ -39,6 +39,8 @@ type Options struct {
 	Environments, Named []string
 	// IsFrozen reports whether a real path is as it was when the job was submitted. It is nil if nothing is.
 	IsFrozen func(path string) bool
+	// Loaders are the frozen binaries that load libraries from live storage.
+	Loaders Loaders
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
 	// Clock leaves suspensions out of that. It may be nil.
