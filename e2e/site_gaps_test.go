@@ -68,3 +68,18 @@ touch over; await idle; cat out`, "treecache", "shared-nodes",
 		"CENTRE_CONF=PreemptType=preempt/partition_prio\nPreemptMode=SUSPEND,GANG\nPartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF")
 	assert.Equal(t, "1\nmissed 0\n", c.stdout)
 }
+
+// The neighbour is a mock of a step, whose processes end one by one, for longer than the prolog waits for any one.
+func TestAJobWaitsWhileItsNeighbourIsStoppingAndIsCancelledIfThatNeverDoes(t *testing.T) {
+	for name, one := range map[string]struct{ lives, want string }{"slowly": {"$(seq 15)", "1\n"}, "never": {"600", ""}} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, `cp /bin/bash slurmstepd
+echo 'echo $$ >step; for life in `+one.lives+`; do as-user sleep $life & done; wait' >tasks
+on n1 bash -c 'exec -a "slurmstepd: [99.0]" ./slurmstepd tasks' &
+await pgrep -u scientist -x sleep >/dev/null
+as-user sbatch -Q -w n1 -o out --wrap 'grep -c " /treecache fuse" /proc/mounts'; await idle
+pkill -P $(<step) || true; await clean; grep -sx '[0-9]' out || true`, "treecache")
+			assert.Equal(t, one.want, c.stdout)
+		})
+	}
+}

@@ -26,6 +26,13 @@ launch -N3 --exclude `+bad)
 	}
 }
 
+func TestASeedThatCannotBeStartedCostsOnlyItsNode(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in *--nodelist=n1*) exit 1; esac; exec /usr/bin/srun "$@"' >bin/srun; chmod +x bin/srun
+as-user salloc -Q -N4 --no-kill treecache run --in-place /shared/storage/env -- srun -N3 -x n1 /shared/storage/env/show`)
+	assert.Equal(t, everyNode[1:], c.lines())
+	assert.Regexp(t, "going on without 1 of 4 hosts.*: n1", c.stderr)
+}
+
 func TestALinkThatDropsDuringTheStartCostsOnlyItsNode(t *testing.T) {
 	// The cache must outlast the time in which Slurm gives up on a step that n4 never answered.
 	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in */hosts-*|*--nodelist=n4*) touch begun; until [ -e dropped ]; do sleep 0.05; done; esac; exec /usr/bin/srun "$@"' >bin/srun

@@ -77,7 +77,7 @@ wait $!; touch go; await test -e saved; cat saved; await clean`)
 
 func TestAWarningToAWholeJobEndsNoSSH(t *testing.T) {
 	c := inCentre(t, `echo n1 n2 >hosts
-on n1 as-user setsid -w sh -c 'trap : USR1; eval "$(treecache start -q --hosts hosts)"; pkill -USR1 -s $$ -x ssh
+on n1 as-user setsid -w sh -c 'trap : USR1; eval "$(treecache start -q --hosts hosts)"; pkill -USR1 -x ssh; pkill -TERM -s $$ -x ssh
 	ssh n2 "TREECACHE_CACHE='"'\$TREECACHE_CACHE'"' bin/treecache run -- true"; echo $?; treecache stop'`)
 	assert.Equal(t, "0\n", c.stdout)
 	assert.NotContains(t, c.stderr, "lost touch")
@@ -110,4 +110,26 @@ for how in names holds sleeps; do
 	[ $how = sleeps ] || { cat read; rm read; }
 done`)
 	assert.Equal(t, "cached\ncached\n", c.stdout)
+}
+
+func TestUnderSallocOnlyATaskThatHasLostVariablesIsRefusedBesideAStartedCache(t *testing.T) {
+	c := inCentre(t, `cat >job <<'END'
+task() { srun --overlap -n1 "$@" treecache run -q -- true; echo $?; }
+exports=$(treecache start -q)
+task; task --export=PATH,HOME
+eval "$exports"; treecache stop
+END
+on n1 as-user LOGNAME=scientist salloc -Q -w n1 sh job`)
+	assert.Equal(t, "0\n1\n", c.stdout)
+}
+
+func TestAnotherLaunchOnItsPortsDoesNotReviveACacheThatWasStopped(t *testing.T) {
+	c := inCentre(t, pausing+`batch -N2 <<'JOB'
+#!/bin/sh
+eval "$(treecache start -q --port 20000)"; treecache stop
+treecache run -q --port 20000 -- pause &
+until [ -e paused ]; do sleep 0.05; done
+srun --overlap -N1 -n1 -w n2 treecache run -q -- true; echo $?; touch go; wait
+JOB`)
+	assert.Equal(t, "0\n", c.stdout)
 }

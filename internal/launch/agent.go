@@ -139,6 +139,7 @@ func (a *agent) serve() (err error) {
 	defer relayListener.Close()
 	sources := strings.Fields(os.Getenv(relay.SourcesVariable))
 	r := relay.New(a.Host, os.Getenv(relay.PassVariable), wrap.Cache{Dir: a.Dir}.Program(), relay.Networks(), sources)
+	r.Launch = filepath.Base(a.Dir)
 	go r.Serve(relayListener)
 	prefix := hostPrefix{dir: a.Dir}
 	defer func() {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
@@ -40,6 +41,8 @@ type AgentSettings struct {
 	// Started says that there is no command, and Step is the launcher's taskStep.
 	Started bool   `json:",omitempty"`
 	Step    string `json:",omitempty"`
+	// Had are those of usualVariables that the launcher has.
+	Had []string `json:",omitempty"`
 	// HandsOver says that the launch has a centre's prefix, and so lasts until its hosts agree to give that back.
 	HandsOver bool
 	// RelayPort is the first port that its relay tries.
@@ -70,6 +73,7 @@ func (a AgentSettings) Listen(host string) (address job.Address, listener *os.Fi
 // complete fills in what the user has not chosen, for a job on hosts.
 func (a *AgentSettings) complete(hosts []hostlist.Host) {
 	a.AtSite = job.AtSite()
+	a.Had = slices.DeleteFunc(slices.Clone(usualVariables), isUnset)
 	a.Variables = map[string]string{}
 	for _, name := range []string{"TREECACHE_LOG", "SLURM_JOB_ID", "PBS_JOBID"} {
 		if value := os.Getenv(name); value != "" {

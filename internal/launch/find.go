@@ -36,15 +36,20 @@ func checkNotInScript(a Allocation) error {
 	case a.IsDefault && os.Getenv("SSH_CONNECTION") != "" && servesScript(func(s AgentSettings) bool { return s.OwnPrefix }):
 		return errors.New(running + "ssh has not passed on the variables that lead to it; " +
 			"in that script, write `treecache run -- ssh HOST " + wrap.ExecMark + " PROGRAM`" + ownCache)
-	case step == "" || os.Getenv("ENVIRONMENT") == "BATCH": // which an srun that keeps variables back drops too
+	case step == "":
 		return nil
 	case servesScript(func(s AgentSettings) bool { // but launches that are each a task are side by side
-		return s.Variables["SLURM_JOB_ID"] == id && s.Step != step && (s.Started || s.Step == "")
+		return s.Variables["SLURM_JOB_ID"] == id && s.Step != step && (s.Started || s.Step == "") && slices.ContainsFunc(s.Had, isUnset)
 	}):
 		return errors.New(running + "srun has not passed on the variable that leads to it; add TREECACHE_CACHE to srun's --export" + ownCache)
 	}
 	return nil
 }
+
+// usualVariables come from a login or from sbatch. A task that lacks one which its job has was started by an srun that keeps variables back.
+var usualVariables = []string{"ENVIRONMENT", "HOME", "LANG", "LOGNAME", "SHELL", "TERM", "USER"}
+
+func isUnset(name string) bool { return os.Getenv(name) == "" }
 
 // taskStep returns the number of the step of which this process is a task. It is "" in a batch script, and in the shell of salloc.
 func taskStep() string {

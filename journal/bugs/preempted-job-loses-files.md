@@ -8,8 +8,8 @@ Case: `preempted-job-loses-files`. Group: `site-gaps`. Status: fixed.
 
 **Cause.** Slurm sends SIGTSTP, and stops the job only 2 s later. The urgent job's prolog mounted at once, and the kernel keeps other users out of such a mount.
 
-**Fix.** The prolog waits until every process of any other job on the node is stopped or frozen. After 10 s it gives up, and mounts nothing.
+**Fix.** The prolog waits until every process of any other job on the node is stopped or frozen. At first it gave up after 10 s, [which was wrong](slow-suspend-gives-node-live-view.md).
 
 **Test.** `TestAJobThatIsBeingSuspendedMissesNoFile`.
 
-**Cost.** A job that preempts another starts 2 s later. If the other never stops, `/treecache` is storage itself on that node, as on a shared one.
+**Cost.** A job that preempts another starts 2 s later. If the other never stops, the new job is cancelled.

@@ -8,8 +8,8 @@ Case: `task-with-few-variables-gets-second-view`. Group: `one-word`. Status: fix
 
 **Cause.** A run finds its cache by `TREECACHE_CACHE`, and the check for a run that has lost it covered only `ssh`.
 
-**Fix.** The check also covers a Slurm task on a host where the same job has a script's cache, and says to export that variable. It leaves out a task that has the batch script's other variables, and launches that are each a task of their own.
+**Fix.** The check also covers a Slurm task on a host where the same job has a script's cache, and says to export that variable. It leaves out a task that has the launcher's other variables, and launches that are each a task of their own.
 
 **Test.** `TestATaskWithFewVariablesStartsNoSecondCacheBesideAScripts`, with and without a site installation.
 
-**Tried and wrong.** Slurm 24.11 does not set `SLURM_EXPORT_ENV` in such a task, so that cannot tell. `ENVIRONMENT=BATCH` is missing there, and is used instead. Under `salloc` it is always missing, so an independent task beside a script's launch is refused too, and needs `--hosts`.
+**Tried and wrong.** Slurm 24.11 does not set `SLURM_EXPORT_ENV` in such a task, so that cannot tell. `ENVIRONMENT=BATCH` is missing there, and is used instead. That alone [was wrong under `salloc`](unrelated-step-refused-under-salloc.md).

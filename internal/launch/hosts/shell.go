@@ -36,10 +36,14 @@ type Target struct {
 
 // Command returns the one that runs argv on a host, which may be this machine.
 func (s Shell) Command(ctx context.Context, on Target, argv []string) *exec.Cmd {
-	if !IsLocal(on.Name) {
-		argv = s.remote(on, argv)
+	if IsLocal(on.Name) {
+		return Background(ctx, argv)
 	}
-	return Background(ctx, argv)
+	c := Background(ctx, s.remote(on, argv))
+	if !s.IsFlux { // PBS signals a job's whole session, whose script may go on. An ssh ends with its agent.
+		c.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	}
+	return c
 }
 
 func (s Shell) remote(on Target, argv []string) []string {

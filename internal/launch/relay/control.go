@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -35,4 +36,22 @@ func Dial(ctx context.Context, address, pass string) (net.Conn, error) {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, conn.SetDeadline(time.Time{})
+}
+
+// askLaunch is the one request that takes no pass.
+const askLaunch = "launch"
+
+// Serves reports whether the relay of that launch is at address. It fails if there is no answer either way.
+func Serves(address, launch string) (bool, error) {
+	conn, err := net.DialTimeout("tcp", address, 2*dialTime)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(2 * dialTime))
+	_, _ = io.WriteString(conn, launch+" "+askLaunch+"\n") // or else the read fails too
+	answer, err := io.ReadAll(io.LimitReader(conn, maxRequest))
+	return string(answer) == askLaunch, err
 }

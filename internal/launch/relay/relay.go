@@ -43,6 +43,9 @@ const (
 
 // A Relay is one host's place in the tree. It is safe for concurrent use.
 type Relay struct {
+	// Launch may be set before Serve. It is the name to which the relay answers Serves.
+	Launch string
+
 	pass, program string
 	about         about
 	// sources are the addresses of the relays that this one fetches from, best first. A seed has none.
@@ -79,6 +82,8 @@ func (r *Relay) Serve(l net.Listener) {
 		if subtle.ConstantTimeCompare([]byte(pass), []byte(r.pass)) == 1 {
 			proved()
 			r.answer(conn, what)
+		} else if what == askLaunch && r.Launch != "" && subtle.ConstantTimeCompare([]byte(pass), []byte(r.Launch)) == 1 {
+			_, _ = io.WriteString(conn, askLaunch) // or else the asker has gone
 		}
 	})
 }

@@ -4,14 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
-	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/sys/owned"
@@ -58,26 +56,23 @@ func (c Cache) wasStopped() bool {
 	} else if c.OnHost() {
 		return false
 	}
-	const patience = 5 * time.Second
-	outcomes := make(chan error, len(c.Witnesses))
+	type word struct{ runs, isSure bool }
+	words := make(chan word, len(c.Witnesses))
 	for _, address := range c.Witnesses {
 		go func() {
-			conn, err := net.DialTimeout("tcp", address, patience)
-			if err == nil {
-				_ = conn.Close() // that it listens is all
-			}
-			outcomes <- err
+			runs, err := relay.Serves(address, filepath.Base(c.Dir))
+			words <- word{runs, err == nil}
 		}()
 	}
-	refused := len(c.Witnesses) == 0
+	hasEnded := len(c.Witnesses) == 0
 	for range c.Witnesses {
-		err := <-outcomes
-		if err == nil {
+		w := <-words
+		if w.runs {
 			return false
 		}
-		refused = refused || errors.Is(err, syscall.ECONNREFUSED)
+		hasEnded = hasEnded || w.isSure
 	}
-	return refused
+	return hasEnded
 }
 
 // IsKilled reports whether c's launcher is known to be of no more use.

@@ -74,8 +74,8 @@ func Prolog(j Job) error {
 	if err := ClearFor(j.ID); err != nil {
 		return err
 	}
-	if j.Slurm && !await(suspendTime, func() bool { return !anotherJobRuns(j.ID) }) {
-		fmt.Fprintf(os.Stderr, "treecache: job %s gets no cache on %s here, since another job is still running\n", j.ID, rpc.Prefix)
+	if j.Slurm && !j.awaitNeighbours() {
+		j.giveWay()
 		return nil
 	}
 	if err := startHelper(j); err != nil {

@@ -47,9 +47,12 @@ func (j Job) killHolders(device uint64) {
 	looks.Wait()
 }
 
-// killWaiters kills those that may be waiting for a file system.
-func (j Job) killWaiters() {
-	signalAll(slices.DeleteFunc(j.processes(), func(p procfs.Process) bool { return len(blockedThreadsOf(p)) == 0 }), syscall.SIGKILL)
+// killStuck kills those of the job's processes that have a thread in the same call as when earlier was taken from blockedThreads.
+func (j Job) killStuck(earlier []procfs.Process) {
+	isStuck := func(t procfs.Process) bool {
+		return slices.ContainsFunc(earlier, func(was procfs.Process) bool { return was.ID == t.ID && t.Sleeps <= was.Sleeps+1 })
+	}
+	signalAll(slices.DeleteFunc(j.processes(), func(p procfs.Process) bool { return !slices.ContainsFunc(blockedThreadsOf(p), isStuck) }), syscall.SIGKILL)
 }
 
 // sees reports whether p has a mount whose source starts so.

@@ -120,8 +120,11 @@ func (w *Watch) Retire(j Job, last *MountProcess, device uint64) {
 		return quiet
 	}
 	// A caller may be between two requests of one walk.
-	if !timed.Poll(Tick, func() bool { time.Sleep(timed.Tick); return isQuiet() }) {
-		j.killWaiters()
+	drains := func() bool { return timed.Poll(Tick/2, func() bool { time.Sleep(timed.Tick); return isQuiet() }) }
+	if !drains() {
+		if blocked := j.blockedThreads(); !drains() { // one that waits for other storage moves on meanwhile
+			j.killStuck(blocked)
+		}
 	}
 	j.killHolders(device) // which have opened their file meanwhile
 	w.Each(func(f *MountProcess) { abort(f) })
