@@ -14,8 +14,10 @@ import (
 func checkMPIHosts(command, cached []string) error {
 	line, _ := cmdline.Parse(command) // any other command names no hosts
 	named := line.Hosts
-	for _, file := range line.HostFiles {
-		named = append(named, hostlist.Machines(file)...)
+	if len(named) == 0 { // or else -H picks from the files
+		for _, file := range line.HostFiles {
+			named = append(named, hostlist.Machines(file)...)
+		}
 	}
 	byFirstLabel := map[string][]string{} // since both lists may be long
 	key := func(host string) string {

@@ -15,6 +15,7 @@ func TestWhichOfMpirunsHostsAreKnownToLackTheCache(t *testing.T) {
 	for command, refused := range map[string]bool{
 		"mpirun -H n1,n3 x": true, "mpirun --host n1:2 x : --host n3:2 y": true, "mpirun --hostfile all x": true,
 		"mpirun -H N1.lab:4,n2,localhost x": false, "mpirun -H n1-ib,n2-ib x": false, "mpirun -H n1,+n1 x": false, "mpirun x -H n1,n3": false,
+		"mpirun --hostfile all -H n1 x": false, "mpirun --hostfile all -H n1,n3 x": true,
 	} {
 		assert.Equal(t, refused, checkMPIHosts(strings.Fields(command), []string{"n1", "n2"}) != nil, command)
 	}
