@@ -18,3 +18,21 @@ func TestAProgramThatProcHidesNeverLeavesThePrefixByALink(t *testing.T) {
 	assert.Equal(t, "old\nold\nrefused\n", out.stdout)
 	assert.Equal(t, "new\n", readText(t, backing, "data/f"))
 }
+
+func TestACallThatTheMountDoesNotKnowFollowsALinkInPlaceAsItCame(t *testing.T) {
+	t.Parallel()
+	const rank = `import ctypes, os, socket, sys
+libc = ctypes.CDLL(None)
+os.chdir(sys.argv[1]); os.mkdir("out/new")
+server = socket.socket(socket.AF_UNIX); server.bind("tree/link/socket"); server.listen()
+for prefix in "", sys.argv[2]:
+    print(libc.inotify_add_watch(libc.inotify_init(), os.fsencode(prefix + sys.argv[1] + "/tree/link/new"), 2) > 0)
+    os.chdir(prefix + sys.argv[1])
+    print(libc.inotify_add_watch(libc.inotify_init(), b"tree/link/new", 2) > 0)
+    print(socket.socket(socket.AF_UNIX).connect_ex("tree/link/socket") == 0)`
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir tree out; ln -s "+storage+"/out tree/link")
+	c := startCluster(t, 1, "--in-place", storage+"/tree")
+	out := treecache(t, "exec", "--dir", c.state, "--", "env", "TREECACHE_PLAIN_ERRORS=1", systemPython, "-c", rank, storage, c.prefix(0))
+	assert.Equal(t, "True\nTrue\nTrue\nFalse\nFalse\nFalse\n", out.stdout, out.stderr)
+}

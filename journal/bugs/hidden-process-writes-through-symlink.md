@@ -8,7 +8,7 @@ Case: `hidden-process-writes-through-symlink`. Status: fixed.
 
 **Cause.** A request does not say which mount it came through, so `cameByPrefix` reads the caller's path from `/proc`. It took no path for the ordinary one.
 
-**Fix.** A caller whose path cannot be learnt gets the link that stays under the prefix. That covers a call that is not in `pathCalls` too, such as `io_uring_enter`. A worker of `io_uring` shows the registers of whichever call its maker was in, so one with no stack counts as that. An open by such a worker read new bytes before, and old ones after, in one run each.
+**Fix.** A caller whose path cannot be learnt gets the link that stays under the prefix. That covers `io_uring_enter` too, but [no longer other calls that are not in `pathCalls`](socket-through-link-in-place-fails.md). A worker of `io_uring` shows the registers of whichever call its maker was in, so one with no stack counts as that. An open by such a worker read new bytes before, and old ones after, in one run each.
 A thread that waits for a core is no longer taken for a hidden one after 500 ms: the mount waits for it until the request's deadline.
 
 **Cost.** Such a caller gets that link even if it came by the ordinary path. It reads the snapshot through it, and a write gives `EROFS`.

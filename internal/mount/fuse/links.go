@@ -185,7 +185,7 @@ func (fs *fileSystem) linkFor(w *deadline.Wait, child, plain view.Node) (seen vi
 }
 
 // cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
-// A caller whose path cannot be learnt counts as having come by the prefix, since it must never leave that.
+// A caller whose call is hidden counts as having come by the prefix, since it must never leave that.
 func (fs *fileSystem) cameByPrefix(c procfs.Thread, name string, patience time.Duration) (bool, error) {
 	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
 		ours, _ := os.Readlink("/proc/self/ns/mnt")
@@ -199,7 +199,7 @@ func (fs *fileSystem) cameByPrefix(c procfs.Thread, name string, patience time.D
 	if err != nil {
 		return false, err
 	}
-	if call.Path == "" {
+	if call == (procfs.PathCall{}) {
 		return true, nil
 	}
 	entered, err := procfs.AwaitPaths(time.Until(end), func() procfs.PathCall {
