@@ -149,19 +149,58 @@ release`)
 	assert.Contains(t, c.stderr, `"/shared/fs/me/code/libmodel.so" has changed`)
 }
 
+func TestNoFrozenBinaryLoadsAChangedLibraryByARelativePath(t *testing.T) {
+	c := asFreezer(t, `link() { echo 'int version(void); int main(void) { return !printf("%d\n", version()); }' | gcc -include stdio.h -xc - -xnone "$@"; }
+mkdir lib; build lib/libmodel.so 1; link lib/libmodel.so -o by-name; link -Llib -lmodel -Wl,-rpath,lib -o by-rpath
+held a --software . <<'END'
+try -- srun ./by-name; mv new.so lib/libmodel.so
+try -- srun ./by-name; try -- srun ./by-rpath
+try --in-place lib -- srun ./by-name; try -- srun --chdir={treecache}$PWD ./by-rpath
+END
+build new.so 22; release`)
+	assert.Equal(t, "1\nrefused\nrefused\n1\n1\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "add --in-place /shared/fs/me/code/lib,")
+}
+
 func TestAFrozenProjectsEditableInstallIsServedOrRefused(t *testing.T) {
 	c := asFreezer(t, `mkdir scripts models; edit() { echo "version = $1" | tee config.py >models/net.py; }
 echo 'import config, models.net; print(config.version, models.net.version)' | tee train.py >scripts/train.py
+(echo "#!$HOME/env/bin/python"; cat train.py) >~/env/bin/fit; chmod +x ~/env/bin/fit; echo 'import os; os.system("fit")' >parent.py
 edit 1; echo $PWD >$packages/project.pth
-lines='try -- srun python train.py; try -- srun python scripts/train.py; PYTHONPATH=$PWD try -- srun python scripts/train.py'
+lines='try -- srun python parent.py; try -- srun fit; try -- srun env PYTHONPATH=/none python scripts/train.py; try -- srun python -I scripts/train.py'
 held a --software . <<<$lines; SBATCH=--exclusive held b --software . <<<$lines
+touch $packages/config.py
+held c --software . <<<'try -- srun python scripts/train.py; PYTHONPATH=$PWD try -- srun python scripts/train.py'
+rm $packages/config.py
 echo 'import _hook' >$packages/project.pth; echo "import sys; sys.path.append('$PWD')" >$packages/_hook.py
-held c --software . <<<'try -- srun python scripts/train.py'
-echo 'import __editable___p_finder' >$packages/project.pth; printf '%s\n' "MAPPING = {'config': '$PWD/config'}" "import os, sys; sys.path.append(os.path.dirname(MAPPING['config']))" >$packages/__editable___p_finder.py
 held d --software . <<<'try -- srun python scripts/train.py'
+echo 'import __editable___p_finder' >$packages/project.pth
+finder() { printf '%s\n' "MAPPING = {'$1': '$PWD/config'}" "import os, sys; sys.path.append(os.path.dirname(MAPPING['$1']))" >$packages/__editable___p_finder.py; }
+finder config; held e --software . <<<'try -- srun python scripts/train.py'
+finder renamed; held f --software . <<<'try -- srun python scripts/train.py'
 edit 22; release`, "treecache", "shared-nodes")
-	assert.Equal(t, strings.Repeat("1 1\nrefused\n1 1\n", 2)+"refused\nrefused\n", c.stdout, c.stderr)
-	assert.Equal(t, 3, strings.Count(c.stderr, "first: export PYTHONPATH=/shared/fs/me/code"))
+	assert.Equal(t, strings.Repeat("1 1\n1 1\n1 1\nrefused\n", 2)+"refused\n1 1\n"+"refused\n"+"1 1\nrefused\n", c.stdout, c.stderr)
+	assert.Equal(t, 4, strings.Count(c.stderr, "first: export PYTHONPATH=/shared/fs/me/code"))
+}
+
+func TestACommandThatLoadsItsCodeThroughTheCacheIsNotRefused(t *testing.T) {
+	c := asFreezer(t, `build libmodel.so 1; echo 'print("/treecache" in __file__)' >train.py
+echo 'int version(void); int main(void) { return !printf("%d\n", version()); }' | gcc -include stdio.h -xc - -L. -lmodel -o solve
+printf '#!%s\nprint("fit")\n' ~/env/bin/python >~/env/bin/fit; printf '#!/bin/sh\n' >~/env/bin/recipe; chmod +x ~/env/bin/{fit,recipe}
+held a --software . <<'END'
+LD_LIBRARY_PATH=:$PWD try -- srun ./solve --name solve recipe
+LD_LIBRARY_PATH=. try -- srun ./solve
+CLASSPATH=. R_LIBS_USER='~/R' try -- srun fit --method recipe
+try -- srun fit -- recipe
+PERL5LIB=. try -- srun perl train.py
+END
+held b <<'END'
+try --software . --in-place ~/env -- srun sh -c "python {treecache}$PWD/train.py"
+try --software . --in-place ~/env -- srun sh -c "python train.py {treecache}$HOME/env"
+END
+build libmodel.so 22; release`)
+	assert.Equal(t, "1\n1\nfit\nrefused\nrefused\nTrue\nrefused\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "is a shell or a shell script")
 }
 
 func TestNamedCodeIsRunOnlyByCommandsThatAreKnownToLoadItThroughTheCache(t *testing.T) {
@@ -184,7 +223,7 @@ try -- srun env -i $(which python) -m train
 try -- srun xargs -a /dev/null python -c 'import train'
 try -- srun xargs -a /dev/null bash -c 'python train.py'
 try -- srun xargs -a /dev/null ./solver
-LD_LIBRARY_PATH=. try -- srun ./solver
+LD_PRELOAD=./solver try -- srun /bin/true
 END
 held b <<'END'
 try -- srun --multi-prog ranks.conf

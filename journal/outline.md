@@ -41,7 +41,7 @@ A library that is opened by `dlopen` through an RPATH is not listed.
 
 With frozen code and a working directory on storage, a command passes if it is an interpreter with a script, a script whose `#!` line names no shell, or a compiled program.
 Wrappers are compiled programs too, so each argument that names a program is checked as a command. `make` and its like show nothing on their lines, and so still need a list.
-The price is that a plain argument which is a program's name, as in `fit --env conda`, is refused. `--env=conda` is not.
+At first every argument counted, which [refused `./solve --name solve`](bugs/frozen-job-refused-for-plain-word.md). Now a plain word of a frozen program is mostly taken for a value. For any other program, write `--env=conda` and not `--env conda`.
 
 ## A watch on live files
 

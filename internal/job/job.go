@@ -60,6 +60,8 @@ type Spec struct {
 	// FrozenEnvironment and FrozenCode are those of SavedDirs that were saved as the job was submitted.
 	// Ranks reach the code as they do a directory of --software, so arguments that lead there do not gain the prefix.
 	FrozenEnvironment, FrozenCode []string
+	// Editable are the directories of FrozenCode from which an editable install would import by their ordinary paths.
+	Editable []string
 	// Unfrozen are the paths in those that come from live storage: input, and what the user has excluded.
 	Unfrozen []string
 	// FrozenLinks are the targets, at the submission, of the symlinks outside those by which they name each other.

@@ -16,6 +16,11 @@ const NoUserInstall = "PIP_USER=0"
 // SearchPaths are the variables that list directories of code. --software relocates no others.
 var SearchPaths = strings.Fields("PATH LD_LIBRARY_PATH PYTHONPATH PYTHONHOME PYTHONUSERBASE R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB CLASSPATH")
 
+// IsRelativeEntry reports whether an entry of a search path starts from the working directory. Its reader expands a ~ or $ORIGIN.
+func IsRelativeEntry(entry string) bool {
+	return strings.IndexAny(entry, "/~$") != 0 && !strings.HasPrefix(entry, PrefixMark)
+}
+
 // PreloadVariable lists libraries, with colons or spaces between them.
 const PreloadVariable = "LD_PRELOAD"
 
@@ -64,6 +69,8 @@ type Relocation struct {
 	FrozenCode []string
 	// InPlace are the directories that ranks see in place, with and without symlinks resolved.
 	InPlace []string
+	// Editable are the Spec's. They go at the end of PYTHONPATH, under the prefix.
+	Editable []string
 	// Frozen says that a flag has made software read-only, relocated or not.
 	Frozen bool
 	// SitePrefix is the Spec's. Paths under that prefix work in later jobs too.
@@ -78,6 +85,7 @@ func (s *Spec) Relocation() Relocation {
 	m := Relocation{Except: slices.Concat(s.RequiredInPlace, s.Excluded), InPlace: slices.Clone(s.InPlace), Frozen: len(s.Trees)+len(s.SavedDirs) > 0}
 	m.FrozenCode = s.FrozenCode
 	m.SitePrefix, m.Unchecked = s.SitePrefix, s.File != "" || s.UnknownProgram
+	m.Editable = s.Editable
 	for _, t := range s.Trees {
 		inPlace := WithinAny(t.Real, s.InPlace)
 		if inPlace {

@@ -45,7 +45,7 @@ type File struct {
 // A Binary has the names of its libraries, and the directories in which it seeks them.
 type Binary struct {
 	Needed, Searched []string
-	version          job.Build
+	Version          job.Build
 }
 
 // binaryText is the Text of a file that holds none.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -28,12 +29,23 @@ func (f Found) CheckShells() error {
 		p := f.finder.programs[i]
 		mark, dir := start.dir()
 		dir = f.realPath(dir)
-		if tree, _ := job.TreeOf(dir, f.spec.Trees); p.Shell && !f.Script && mark == "" && tree.Kind == job.Project && !f.finder.isInPlace(dir) && !f.spec.Saved(dir) {
+		if tree, _ := job.TreeOf(dir, f.spec.Trees); p.Shell && !f.Script && mark == "" && tree.Kind == job.Project && !f.finder.isInPlace(dir) && !f.spec.Saved(dir) && !f.usesPrefix(start.Command, tree) {
 			return fmt.Errorf("--software: %q is a shell or a shell script, so the programs that it starts would load the code in %q from storage. %s. To leave that code on storage, drop the flag",
 				start.Command[p.At], tree.Path, showProgram)
 		}
 	}
 	return nil
+}
+
+// prefixed matches the prefix in a shell's command, and the path after it, unless the shell is yet to make that.
+var prefixed = regexp.MustCompile(`(?:` + regexp.QuoteMeta(job.PrefixMark) + `|` + job.PrefixVariable + `\}?|(?:^|[\s="':])` + job.SitePrefix + `\b)["']*(/[^\s:,;'"$]*)?`)
+
+// usesPrefix reports whether the user has led command to t by the prefix, and not only to input.
+func (f Found) usesPrefix(command []string, t job.Tree) bool {
+	return slices.ContainsFunc(prefixed.FindAllStringSubmatch(strings.Join(command, " "), -1), func(match []string) bool {
+		path := f.Layout.Resolve(match[1])
+		return match[1] == "" || (job.Within(path, t.Real) || job.Within(t.Real, path)) && !job.WithinAny(path, slices.Concat(f.spec.Paths, f.spec.Preloads))
+	})
 }
 
 // A rankCheck is for one program of a launcher's line. Its Search and workDir may have job.PrefixMark.
@@ -86,7 +98,7 @@ func (c rankCheck) checkPrograms() error {
 		}
 	}
 	for i, word := range rest {
-		if strings.HasPrefix(word, "-") || strings.Contains(word, "=") {
+		if strings.HasPrefix(word, "-") || strings.Contains(word, "=") || c.isValue(rest, i) {
 			continue
 		}
 		p := job.Inspect(job.Fill(rest[i:], ""), job.Fill(c.search.Environ, ""), c.workDir, c.Layout)
@@ -104,6 +116,16 @@ func (c rankCheck) checkPrograms() error {
 		}
 	}
 	return nil
+}
+
+// isValue reports whether an argument is a plain word that only happens to be a program's name. The user's own
+// program is taken to start no other by name, and an environment's none that follows an option. An interpreter always counts.
+func (c rankCheck) isValue(arguments []string, i int) bool {
+	file := c.Layout.Resolve(c.program.File)
+	installed := slices.ContainsFunc(c.Relocation.Environments, func(e job.Environment) bool { return job.Within(file, e.Real) })
+	isOwn := job.WithinAny(file, c.FrozenCode) && !installed
+	afterOption := i > 0 && strings.HasPrefix(arguments[i-1], "-") && arguments[i-1] != "--" && arguments[i-1] != "--args"
+	return !strings.Contains(arguments[i], "/") && !job.IsInterpreter(arguments[i]) && (isOwn || afterOption && c.Layout.IsFrozen(file))
 }
 
 func (c rankCheck) checkProgram(p job.Program, command []string) error {
@@ -125,11 +147,23 @@ func (c rankCheck) checkSearched(dir string) error {
 	return nil
 }
 
+// readers are the programs that obey a search path, if it is only for a language that a profile may set up for every job.
+var readers = map[string]func(string) bool{"CLASSPATH": namedOneOf("java scala groovy"), "PERL5LIB": namedOneOf("perl"), "R_LIBS": namedOneOf("R Rscript")}
+
+// reads reports whether the command has a program that obeys a search path.
+func (c rankCheck) reads(variable string) bool {
+	isReader, known := readers[strings.TrimSuffix(strings.TrimSuffix(variable, "_USER"), "_SITE")]
+	return !known || isReader(c.program.Runs()) || slices.ContainsFunc(c.search.Command, isReader)
+}
+
 func (c rankCheck) checkSearchPaths() (err error) {
 	for _, name := range append([]string{job.PreloadVariable}, job.SearchPaths...) {
 		for _, entry := range c.search.entriesFor(c.program, name) {
-			switch relative := !filepath.IsAbs(job.Fill([]string{entry}, "")[0]); {
-			case name == "PATH", name != "PYTHONPATH" && entry == "": // checkOwnWords has the program, and most empty entries are slips
+			switch relative := job.IsRelativeEntry(entry); {
+			case name == "PATH", !c.reads(name): // checkOwnWords has the program
+			case name == "LD_LIBRARY_PATH" && c.program.File != "" && relative:
+				err = cmp.Or(err, c.checkWord(cmp.Or(entry, "."), c.relocates))
+			case name != "PYTHONPATH" && entry == "", !relative && !filepath.IsAbs(entry): // most empty entries are slips
 			case entry == "" && c.Relocation.RelocatesEmptyEntry(c.workDir, c.program):
 			case relative && (name != job.PreloadVariable || strings.Contains(entry, "/")):
 				err = cmp.Or(err, c.checkSearched(filepath.Join(c.workDir, entry)))

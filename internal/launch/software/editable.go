@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -19,9 +21,10 @@ func (f *finder) addFrozenEditables() {
 	for _, top := range f.spec.FrozenEnvironment {
 		for _, lib := range f.pythonLibraries(top) {
 			for _, e := range f.list(lib + "/site-packages") {
-				for _, dir := range f.addedPaths(filepath.Join(lib, "site-packages", e.Name)) {
+				file := filepath.Join(lib, "site-packages", e.Name)
+				for _, dir := range f.addedPaths(file) {
 					if filepath.IsAbs(dir) && job.WithinAny(f.realPath(dir), f.spec.FrozenCode) {
-						f.addEditable(dir, strings.HasSuffix(e.Name, ".py"))
+						f.addEditable(dir, file)
 					}
 				}
 			}
@@ -35,9 +38,11 @@ func (f *finder) addFrozenEditables() {
 	}
 }
 
-// addEditable deals with the path that an editable install names. That is a package or a module, or else a directory of them.
-func (f *finder) addEditable(dir string, isPackage bool) {
+// addEditable deals with a path that a file in site-packages names. That is a package or a module, or else a directory of them.
+func (f *finder) addEditable(dir, file string) {
 	const why = "an editable install"
+	isPackage := strings.HasSuffix(file, ".py")
+	renamed := isPackage && !strings.Contains(f.Head(file), fmt.Sprintf("'%s': '%s'", filepath.Base(dir), dir))
 	if isPackage && !f.serves(dir) && f.has(filepath.Dir(dir), filepath.Base(dir)+".py") {
 		dir, isPackage = filepath.Dir(dir), false
 	}
@@ -48,13 +53,22 @@ func (f *finder) addEditable(dir string, isPackage bool) {
 	if isPackage {
 		searched = filepath.Dir(dir)
 	}
+	if (f.PrefixOnly || job.Within(f.WorkDir, resolved)) && !renamed && f.mayImport(f.realPath(searched), filepath.Dir(file)) {
+		if !slices.Contains(f.spec.Editable, f.realPath(searched)) {
+			f.spec.Editable = append(f.spec.Editable, f.realPath(searched))
+		}
+		if !f.PrefixOnly { // for a child that is started without the variable
+			f.place(resolved, why)
+		}
+		return
+	}
 	export := fmt.Sprintf("export PYTHONPATH=%s${PYTHONPATH:+:$PYTHONPATH}", shellescape.Quote(searched))
 	switch path, first := f.paths("PYTHONPATH"), f.searchesFirst(searched); {
 	case slices.Contains(path, dir) || slices.Contains(path, searched): // Python finds it there first
 	case !job.WithinAny(resolved, f.Named):
 		f.leave(dir, why)
-	case first && (f.PrefixOnly || f.Layout.IsFrozen(dir) && job.Within(f.WorkDir, resolved)):
-	case job.Within(f.WorkDir, resolved) && f.Layout.IsFrozen(dir):
+	case first && f.PrefixOnly:
+	case !first && job.Within(f.WorkDir, resolved) && f.Layout.IsFrozen(dir):
 		f.unserved = cmp.Or(f.unserved, fmt.Errorf("an editable install would load %q from live storage, since the ranks work there; to have the frozen code, first: %s", dir, export))
 	case f.PrefixOnly:
 		f.place(resolved, fmt.Sprintf("%s, which the prefix serves only after: %s", why, export))
@@ -62,6 +76,28 @@ func (f *finder) addEditable(dir string, isPackage bool) {
 		f.place(resolved, why)
 	}
 }
+
+// ignoresVariables matches the options of Python's that have it ignore PYTHONPATH.
+var ignoresVariables = regexp.MustCompile(`^-[bBdiOPqsSuv]*[EI]`)
+
+// mayImport reports whether PYTHONPATH can lead ranks to the frozen dir. That comes before the installed packages, and must hide none.
+func (f *finder) mayImport(dir, packages string) bool {
+	p := f.program
+	options := append([]string{p.Option}, f.Command[p.At:max(p.At, p.Script)]...)
+	if !job.WithinAny(dir, f.spec.FrozenCode) || f.isInPlace(dir) || slices.ContainsFunc(options, ignoresVariables.MatchString) {
+		return false
+	}
+	installed := f.list(packages)
+	return !slices.ContainsFunc(f.list(dir), func(e item.Name) bool {
+		name, isModule := strings.CutSuffix(e.Name, ".py")
+		_, asPackage := installed.Find(name)
+		_, asModule := installed.Find(name + ".py")
+		return (asPackage || asModule) && !isStray(name) && (isModule || f.has(dir, name+"/__init__.py"))
+	})
+}
+
+// isStray matches what careless packages install beside themselves.
+var isStray = namedOneOf("test tests docs examples scripts benchmarks setup conftest __init__")
 
 // searchesFirst reports whether Python begins by looking in dir under the prefix, as it does beside its script.
 func (f *finder) searchesFirst(dir string) bool {

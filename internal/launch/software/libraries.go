@@ -9,7 +9,11 @@ import (
 
 // liveLibraries returns the frozen libraries that are loaded by ordinary paths which are not in place.
 func (f *finder) liveLibraries() (live []job.Library) {
-	for _, l := range f.Layout.Libraries {
+	libraries := f.Layout.Libraries
+	if !f.WorkDirCached {
+		libraries = f.Layout.LibrariesFrom(f.WorkDir)
+	}
+	for _, l := range libraries {
 		if f.isInPlace(l.Path) {
 			continue
 		}

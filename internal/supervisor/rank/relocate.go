@@ -239,9 +239,38 @@ func (m *relocator) setting(setting string) string {
 				dir = m.prefix + m.Entrance(full)
 			}
 		}
+		if name == "LD_LIBRARY_PATH" && value != "" {
+			dir = m.libraryDir(dir)
+		}
 		dirs = append(dirs, dir)
 	}
+	if name == "PYTHONPATH" {
+		return m.pythonPath(dirs)
+	}
 	return name + "=" + strings.Join(dirs, ":")
+}
+
+// libraryDir leads a relative entry of the loader's to frozen code. An empty one means the working directory.
+func (m *relocator) libraryDir(dir string) string {
+	if len(m.FrozenCode) > 0 && job.IsRelativeEntry(dir) {
+		if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) {
+			return m.prefix + full
+		}
+	}
+	return dir
+}
+
+// pythonPath returns the setting of PYTHONPATH that has dirs, and then m.Editable.
+func (m *relocator) pythonPath(dirs []string) string {
+	if slices.Equal(dirs, []string{""}) { // an empty variable has no entries
+		dirs = nil
+	}
+	for _, dir := range m.Editable {
+		if !slices.Contains(dirs, m.prefix+dir) {
+			dirs = append(dirs, m.prefix+dir)
+		}
+	}
+	return "PYTHONPATH=" + strings.Join(dirs, ":")
 }
 
 // plainDirs splits a search path. An outer rank, such as a script that calls srun, may have
@@ -271,6 +300,9 @@ func (m *relocator) environ(environ []string) []string {
 	}
 	if base := job.Getenv(environ, "HOME") + "/.local"; m.Relocates(base+"/lib", m.program) { // PYTHONUSERBASE's default
 		added = append(added, "PYTHONUSERBASE="+m.prefix+base)
+	}
+	if len(m.Editable) > 0 {
+		added = append(added, m.pythonPath(nil))
 	}
 	typed := environ
 	environ = slices.Clone(environ)
