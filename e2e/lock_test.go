@@ -72,3 +72,22 @@ func TestAReaderGetsNoLockOnALockedFileThatASnapshotLeavesOut(t *testing.T) {
 	}
 	assert.Equal(t, "licensed/done\nsaved\n", p.launch("for f in key licensed/f licensed/done saved; do flock -s $f echo $f; done").stdout)
 }
+
+func TestAPreloadedDatabaseNeedsNoStorageForItsFirstLock(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	shell(t, dir, `printf 'SQLite format 3\0' | tee small large.db >held; truncate -s 8K small held; head -c $(((3 << 20) - 16)) /dev/urandom >>large.db; sleep 0.1`)
+	writer, err := os.OpenFile(dir+"/held", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, unix.FcntlFlock(writer.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	c := startCluster(t, 2, "--preload", dir)
+	c.startRank(t, "true").wait(t).ok(t)
+	shell(t, dir, "echo new | tee -a small large.db")
+	for node := range 2 {
+		for name, want := range map[string]error{"small": nil, "large.db": nil, "held": unix.ESTALE} {
+			fd := openFD(t, c.prefix(node)+dir+"/"+name)
+			assert.Equal(t, want, unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}), name)
+		}
+	}
+}

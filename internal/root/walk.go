@@ -281,6 +281,9 @@ func (w *walk) visit(ctx context.Context, p string) error {
 	if err == nil && entry.IsDir() && (!entry.ByName || !w.skipHuge) {
 		names, err = from.Listing(ctx, p)
 	}
+	if err == nil && entry.Inline {
+		err = w.testDatabaseLock(ctx, key, entry.Size)
+	}
 	if err != nil {
 		return err
 	}
@@ -347,6 +350,9 @@ func (w *walk) fetchChunk(ctx context.Context, key item.Key, size int64) error {
 	if published, refused := w.root.Ledger.Get(w.root.id(refusalOf(key.Path))); err == nil && refused && w.secures {
 		refusal, _ := decodePublished(published) // the root has encoded it
 		err = refusal.Err()
+	}
+	if err == nil && key.Index == 0 {
+		err = w.testDatabaseLock(ctx, key, size)
 	}
 	if err == nil {
 		w.mu.Lock()

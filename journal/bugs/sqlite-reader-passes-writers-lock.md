@@ -12,7 +12,7 @@ Case: `sqlite-reader-passes-writers-lock`. Status: fixed.
 That test now goes by the file's size and modification time, and not its change time. Otherwise a hard link that conda makes to `proj.db` would fail a job that has its bytes already.
 
 **Cost.** Each lock and release is a request. A query of one row, in a transaction of its own, took 77 µs in place of 12, in two runs each on a busy machine. One transaction around many queries, or `immutable=1`, avoids that.
-FUSE gives the locks to the kernel or to the mount, never both. The mount keeps none, since shared ones cannot conflict. So `F_GETLK` no longer shows a reader's lock on the same node.
-A database that is removed or rewritten during the job, before any rank has locked it, gives `ESTALE` at the lock even if its bytes are cached. A writer's lock on any range counts, so SQLite's `RESERVED` lock does too.
+FUSE gives the locks to the kernel or to the mount, never both. The mount keeps none, since shared ones cannot conflict. So [`F_GETLK` no longer shows a reader's lock on the same node](readers-lock-is-not-shown.md).
+A database that is removed or rewritten during the job, before any rank has locked it, gives `ESTALE` at the lock even if its bytes are cached, [unless it was preloaded or secured](cached-database-needs-storage.md). A writer's lock on any range counts, so SQLite's `RESERVED` lock does too.
 
 **Test.** `TestAReaderMeetsAWritersLockOnARangeOrAnEmptyFile`.
