@@ -69,14 +69,16 @@ printf '#!/bin/sh\nexec "$@"\n' >wrapper; chmod +x wrapper
 echo 'import glob, os, sys; print(*(open(f).read().strip() for p in (sys.argv + [os.getenv("DATA")])[1].split(",") for f in glob.glob(p)))' >show.py
 run="$tc run -q --snapshot data.snap --path data --"
 $run /usr/bin/python3 show.py "./data/*,$PWD/link/f"
-DATA=./link/f,$PWD/data/f $run ./wrapper /usr/bin/python3 show.py
-printf '#!/bin/sh\ncat "$TREECACHE_PREFIX$DATA/f"\n' >careful; chmod +x careful; DATA=$PWD/data $run ./careful
+DATA=./link/f,$PWD/data/f $run /usr/bin/python3 show.py
+DATA=$PWD/data/f $run ./wrapper /usr/bin/python3 show.py || echo wrapper refused
+printf '#!/bin/sh\ncat "$TREECACHE_PREFIX$DATA/f" >"$DATA.copy"\n' >careful; chmod +x careful; DATA=$PWD/data $run ./careful; cat data.copy
+DATA=$PWD/data $run /usr/bin/python3 -c 'import os; print(open(os.path.expandvars("$TREECACHE_PREFIX$DATA/f")).read().strip())'
 DATA=link/f $run /usr/bin/python3 show.py || echo bare variable refused
 $run sh -c "cat $PWD/data/f" || echo shell refused
 eval "$($tc start -q --snapshot data.snap --path data)"
 DATA=$PWD/link/f $tc run -- /usr/bin/python3 show.py || echo new name refused
 $tc stop`)
-	assert.Equal(t, "saved saved\nsaved saved\nsaved\nbare variable refused\nshell refused\nnew name refused\n", r.ok(t))
+	assert.Equal(t, "saved saved\nsaved saved\nwrapper refused\nsaved\nsaved\nbare variable refused\nshell refused\nnew name refused\n", r.ok(t))
 	assert.Contains(t, r.stderr, `"link/f" leads there without {treecache}`)
 	assert.Contains(t, r.stderr, `/link" leads to live storage`)
 }

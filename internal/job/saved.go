@@ -1,7 +1,10 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,25 +12,17 @@ import (
 
 // This file finds where a command would read live storage in place of a snapshot that only the prefix serves.
 
-// WithPrefix puts prefix before each plain path in a variable that leads into one of m.Saved.
-// A relative one is made absolute, unless the rank works in that tree.
-func (m Relocation) WithPrefix(word, workDir, prefix string) string {
-	return m.withPrefix(word, workDir, prefix, func(path string) bool { return !WithinAny(path, m.Except) })
-}
-
-// ArgumentWithPrefix is WithPrefix for an argument of p's.
-func (m Relocation) ArgumentWithPrefix(word, workDir, prefix string, p Program) string {
-	return m.withPrefix(word, workDir, prefix, func(path string) bool { return m.Relocates(path, p) })
-}
-
-func (m Relocation) withPrefix(word, workDir, prefix string, relocates func(path string) bool) string {
+// WithPrefix puts prefix before each plain path in an argument or a variable of p's that leads into one of m.Saved.
+// A relative one is made absolute, unless the rank works in that tree. What may be a name beside the tree stays, for MissedBy to find.
+func (m Relocation) WithPrefix(word, workDir, prefix string, p Program) string {
 	var out strings.Builder
 	done := 0
 	for _, at := range plainPaths(word, workDir, slices.Concat(m.Saved, m.Except)) {
 		path := word[at.start:at.end]
 		clean, dots := Spelled(workDir, path), FromWorkDir.FindString(path)
 		enters := func(tree string) bool { return Within(clean, tree) && (dots == "" || !Within(workDir, tree)) }
-		if !slices.ContainsFunc(m.Saved, enters) || !relocates(clean) {
+		mayBeBeside := !strings.HasSuffix(path, "/") && !WithinAny(filepath.Dir(clean), m.Saved) && !afterName.MatchString(word[at.end:])
+		if !slices.ContainsFunc(m.Saved, enters) || !m.Relocates(clean, p) || mayBeBeside {
 			continue
 		}
 		if dots != "" {
@@ -40,11 +35,39 @@ func (m Relocation) withPrefix(word, workDir, prefix string, relocates func(path
 }
 
 // mayMatchIn reports whether a clean path is a pattern that dir, or something in it, may match.
+// One that fits any directory's name, such as */*.jpg, counts only if it does match, and fits a hidden name only with a dot.
 func mayMatchIn(pattern, dir string) bool {
 	names, depth := strings.Split(pattern, "/"), strings.Count(dir, "/")+1
-	matches, _ := filepath.Match(strings.Join(names[:min(depth, len(names))], "/"), dir) // a bad pattern matches nothing
-	return matches
+	if matches, _ := filepath.Match(strings.Join(names[:min(depth, len(names))], "/"), dir); !matches { // a bad pattern matches nothing
+		return false
+	}
+	switch name := names[depth-1]; {
+	case strings.Trim(name, ".*") != "":
+		return true
+	case strings.HasPrefix(filepath.Base(dir), ".") && !strings.HasPrefix(name, "."):
+		return false
+	}
+	found, _ := fs.Glob(os.DirFS(dir), cmp.Or(strings.Join(names[depth:], "/"), "."))
+	return len(found) > 0
 }
+
+// AddsPrefixItself reports whether p is a shell whose command or script names the PrefixVariable.
+func (p Program) AddsPrefixItself(command []string, workDir string) bool {
+	if !p.Shell {
+		return false
+	}
+	script := p.File
+	if p.Script > 0 {
+		script = Absolute(strings.TrimPrefix(workDir, PrefixMark), strings.TrimPrefix(command[p.Script], PrefixMark))
+	}
+	var text []byte
+	if info, err := os.Stat(script); err == nil && info.Mode().IsRegular() && info.Size() < longestScript {
+		text, _ = os.ReadFile(script) // or else it is taken not to
+	}
+	return strings.Contains(strings.Join(command, " ")+string(text), PrefixVariable)
+}
+
+const longestScript = 1 << 20
 
 // MissedBy returns the first path of a rank that leads into one of m.Saved and will not gain the prefix, and that tree.
 // It looks at the working directory, the command, whose program is p, and the variables. Any of them may have the PrefixMark.
@@ -55,10 +78,12 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 		}
 		hasSlash := strings.Contains(path, "/") // a bare * is seldom meant for files
 		path = Absolute(workDir, path)
-		for _, resolved := range []string{ResolvedAsFarAsItExists(filepath.Dir(path)), ResolvedAsFarAsItExists(path)} { // a venv's Python is a link out of it
-			if at := slices.IndexFunc(m.Saved, func(dir string) bool { return Within(resolved, dir) || hasSlash && mayMatchIn(resolved, dir) }); at >= 0 {
-				return m.Saved[at]
-			}
+		parent, whole := ResolvedAsFarAsItExists(filepath.Dir(path)), ResolvedAsFarAsItExists(path) // a venv's Python is a link out of it
+		leads := func(dir string) bool {
+			return Within(parent, dir) || Within(whole, dir) || hasSlash && mayMatchIn(whole, dir)
+		}
+		if at := slices.IndexFunc(m.Saved, leads); at >= 0 {
+			return m.Saved[at]
 		}
 		return ""
 	}
@@ -75,6 +100,8 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 	for i, word := range command {
 		switch {
 		case i < p.At, strings.Contains(word, PrefixMark) && (i == p.At || i == p.Script):
+		case p.Shell && entersPrefix.MatchString(word): // so its relative paths start elsewhere
+			paths = append(paths, slices.DeleteFunc(PathsIn(word, workDir, m.Saved), func(path string) bool { return !filepath.IsAbs(path) })...)
 		case p.File != "" && i == p.At:
 			if !inEnvironment || p.Interpreter != "" {
 				unlessRelocated(p.File, p.File)
@@ -82,16 +109,12 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 		case p.Script > 0 && i == p.Script:
 			unlessRelocated(word, filepath.Join("/", Absolute(strings.TrimPrefix(workDir, PrefixMark), word)))
 		default:
-			paths = append(paths, PathsIn(m.ArgumentWithPrefix(word, workDir, PrefixMark, p), workDir, m.Saved)...)
+			paths = append(paths, PathsIn(m.WithPrefix(word, workDir, PrefixMark, p), workDir, m.Saved)...)
 		}
 	}
 	environ = slices.Concat(environ, command[:p.At])
-	for _, setting := range UsersSettings(environ) { // only the launcher follows their symlinks, since they are many
-		for _, path := range PathsIn(m.WithPrefix(setting, workDir, PrefixMark), workDir, m.Saved) {
-			if full := SpelledFrom(workDir, path); WithinAny(full, m.Saved) && !WithinAny(full, m.Except) {
-				paths = append(paths, path)
-			}
-		}
+	if left := m.leftIn(environ, p, workDir); len(left) > 0 && p.File != "" && !p.AddsPrefixItself(command, workDir) {
+		paths = append(paths, left...)
 	}
 	for _, name := range SearchPaths {
 		for _, dir := range filepath.SplitList(Getenv(environ, name)) {
@@ -106,6 +129,18 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 		}
 	}
 	return "", ""
+}
+
+// leftIn returns the paths into m.Saved that the user's variables keep for p. Only the launcher follows their symlinks, since they are many.
+func (m Relocation) leftIn(environ []string, p Program, workDir string) (paths []string) {
+	for _, setting := range UsersSettings(environ) {
+		for _, path := range PathsIn(m.WithPrefix(setting, workDir, PrefixMark, p), workDir, m.Saved) {
+			if full := SpelledFrom(workDir, path); WithinAny(full, m.Saved) && !WithinAny(full, m.Except) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
 }
 
 // CheckSaved returns what MissedBy finds as an error.

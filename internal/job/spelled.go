@@ -19,6 +19,12 @@ var pathStart = regexp.MustCompile(`(?:^|[\s=:,;(\[{<>|@]|file://|(?:^|\s)-[A-Za
 // pathEnds are the characters that may come after a path.
 const pathEnds = " \t\n:,;)]}<>|\"'"
 
+// afterName matches what shows that a name has ended, though it could hold one of pathEnds: the end of the word, of a quotation or of brackets, another path or an option.
+var afterName = regexp.MustCompile(`^(?:["')\]}]+(?:$|[\s:,;])|[\s:,;<>|]*$|[\s:,;<>|]+["']?(?:/|\.\.?/|file://|` + regexp.QuoteMeta(PrefixMark) + `)|\s+--?[A-Za-z])`)
+
+// entersPrefix matches a shell's change of directory to one under the prefix.
+var entersPrefix = regexp.MustCompile(`\bcd\s+["']?(?:` + regexp.QuoteMeta(PrefixMark) + `|\$\{?` + PrefixVariable + `)`)
+
 // Spelled returns the absolute path that a word plainly is, or "".
 func Spelled(workDir, word string) string {
 	switch {

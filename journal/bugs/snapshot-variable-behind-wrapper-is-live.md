@@ -8,6 +8,6 @@ Case: `snapshot-variable-behind-wrapper-is-live`. Status: fixed.
 
 **Cause.** Nothing was relocated for a shell script, and of the variables only the search paths were checked.
 
-**Fix.** [The rule for paths in words](../paths-in-words.md). A script's variables gain the prefix too, and the launcher follows the user's variables at each step.
+**Fix.** [The rule for paths in words](../paths-in-words.md). Such a variable of a script's refuses the launch, and the launcher follows the user's variables at each step.
 
 **Test.** `TestByThePrefixAloneListsPatternsAndVariablesGetTheSnapshotOrAreRefused`, and rows of `TestWhichPathsGainThePrefix` and `TestAStepThatWouldReadASavedTreeLiveIsRefused`.

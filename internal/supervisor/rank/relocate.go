@@ -156,7 +156,7 @@ func (m *relocator) command(words []string) []string {
 		if i < p.At { // as in `env PYTHONPATH=/src python`
 			words[i] = m.setting(word)
 		} else if i > p.At {
-			words[i] = m.ArgumentWithPrefix(word, m.workDir, m.prefix, p)
+			words[i] = m.WithPrefix(word, m.workDir, m.prefix, p)
 		}
 	}
 	if p.Script > 0 {
@@ -221,12 +221,12 @@ func (m *relocator) setting(setting string) string {
 	case !ok || name == "PWD":
 		return setting
 	case name == job.PreloadVariable:
-		return name + "=" + preloaded.ReplaceAllStringFunc(m.WithPrefix(value, m.workDir, m.prefix), func(match string) string {
+		return name + "=" + preloaded.ReplaceAllStringFunc(m.WithPrefix(value, m.workDir, m.prefix, m.program), func(match string) string {
 			parts := preloaded.FindStringSubmatch(match)
 			return parts[1] + m.code(parts[2])
 		})
 	case !slices.Contains(job.SearchPaths, name):
-		return name + "=" + m.WithPrefix(value, m.workDir, m.prefix)
+		return name + "=" + m.WithPrefix(value, m.workDir, m.prefix, m.program)
 	}
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {

@@ -91,7 +91,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{input, "A=../tool", "./solve ../tool/ --in=./../tool/bin/. ../tool/new ../env tool", "A=%@/tool ./solve %@/tool/ --in=%@/tool/bin/. %@/tool/new ../env tool"},
 		{input, "A=", "./solve --in=../tool/*.txt @/tool/a,@/tool/b -I@/tool --set=k=@/tool/a", "A= ./solve --in=%@/tool/*.txt %@/tool/a,%@/tool/b -I%@/tool --set=k=%@/tool/a"},
 		{input, "A=", `./solve {"a":["@/tool"]} @/tool2 @/tool/../out /x@/tool ${P}@/tool`, `A= ./solve {"a":["%@/tool"]} @/tool2 @/tool/../out /x@/tool ${P}@/tool`},
-		{input, "DATA=@/tool/a PWD=@/tool", "./wrapper", "DATA=%@/tool/a PWD=@/tool ./wrapper"},
+		{input, "DATA=@/tool/a PWD=@/tool", "./wrapper", "DATA=@/tool/a PWD=@/tool ./wrapper"},
 		{input, "A=@/tool:@/tool/b B=:@/x,@/tool C=file://@/tool/c D=http:/@/tool", "./solve", "A=%@/tool:%@/tool/b B=:@/x,%@/tool C=file://%@/tool/c D=http:/@/tool ./solve"},
 		{named, "LD_PRELOAD=libm.so:@/work/solve:@/tool/bin/solver", "./solve", "LD_PRELOAD=libm.so:%@/work/solve:%@/tool/bin/solver %@/work/solve"},
 		{named, "CONF=", "./solve train.py", "CONF= %@/work/solve train.py"},
