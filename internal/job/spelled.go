@@ -2,6 +2,8 @@ package job
 
 import (
 	"cmp"
+	"encoding/json"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -72,8 +74,14 @@ func PathsIn(word, workDir string, dirs []string) []string {
 	for _, at := range plainPaths(word, workDir, dirs) {
 		paths = append(paths, word[at.start:at.end])
 	}
-	for entry := range strings.FieldsFuncSeq(word, func(r rune) bool { return strings.ContainsRune("=:,", r) }) {
-		if strings.Index(entry, "/") > 0 {
+	separators := "=:,"
+	if json.Valid([]byte(word)) || json.Valid([]byte(paths[0])) {
+		separators += `"`
+	}
+	for entry := range strings.FieldsFuncSeq(word, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
+		if strings.HasPrefix(entry, "~/") { // which the program may expand
+			paths = append(paths, os.Getenv("HOME")+entry[1:])
+		} else if strings.Index(entry, "/") > 0 || strings.HasPrefix(entry, "///") { // as in a URL with no host
 			paths = append(paths, entry)
 		}
 	}

@@ -67,3 +67,16 @@ func TestAShellThatEntersThePrefixMayNameASavedTreeFromThere(t *testing.T) {
 		assert.Equal(t, want, missed, line)
 	}
 }
+
+func TestATildeAURLOrJSONThatLeadsIntoASavedTreeIsRefused(t *testing.T) {
+	t.Setenv("HOME", "/w")
+	m := Relocation{Saved: []string{"/w/data"}, Trees: []Tree{{Path: "/w/data"}}}
+	for word, refused := range map[string]bool{
+		"--data=~/data/f": true, "a,~/data": true, "sqlite:////w/data/f": true, `--set={"train":["data/f"]}`: true,
+		"--out=~/data2/f": false, "sqlite:///{treecache}/w/data/f": false, "file:///w/data/f": false, "s3://w/data/f": false,
+		`{"name":"data","in":"/w/data/f","url":"s3://data/f"}`: false, `join(top,"data/f")`: false,
+	} {
+		missed, _ := m.MissedBy([]string{"/bin/true", word}, nil, Program{File: "/bin/true"}, "/w")
+		assert.Equal(t, refused, missed != "", word)
+	}
+}
