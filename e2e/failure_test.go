@@ -72,6 +72,7 @@ func TestWhoIsKilledForAFailureInSoftware(t *testing.T) {
 	t.Parallel()
 	names := []string{"lib/deep/table.dat", "lib/deep/__pycache__/m.cpython-311.pyc", "input/deep/a.csv", "input/deep/model.pth", "input/bin/train.dat"}
 	top := writeTree(t, map[string]int{names[0]: 1, names[1]: 1, names[2]: 1, names[3]: 1, names[4]: 1})
+	shell(t, top, "touch input/pyvenv.cfg; sleep 0.1") // or the input would be fetched ahead, before it can be changed
 	c := startCluster(t, 1, "--software", top, "--path", top+"/input")
 	for _, name := range names {
 		require.NoError(t, os.WriteFile(top+"/"+name, []byte("changed"), 0o644))

@@ -83,7 +83,7 @@ func (c *call) readRange(part *Part, h *handle, file item.Entry, got *extent, si
 		return nil
 	}
 	err := c.fillMerged(part, h, got, size)
-	got.hole = err == nil && file.IsSparse() && got.n == item.ChunkSize && !slices.ContainsFunc(got.buf[:got.n], func(b byte) bool { return b != 0 })
+	got.hole = err == nil && isReadHole(h, got.buf[:got.n])
 	return err
 }
 
@@ -134,7 +134,7 @@ type extent struct {
 	ended bool
 	// doubted says that such a report has been wrong once.
 	doubted bool
-	// hole says that it lies in one, or is a sparse file's chunk of zeros.
+	// hole says that it lies in one, whether or not it was read.
 	hole bool
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,6 +20,8 @@ type survey struct {
 	mu    sync.Mutex // guards holes until it is done
 	holes *holes.Survey
 	done  atomic.Bool
+	// showsHoles says that storage has told of one, even if that cannot be believed.
+	showsHoles atomic.Bool
 }
 
 // isHole reports whether a span of h is all hole. The stat that follows each read validates this too.
@@ -36,6 +39,12 @@ func (c *call) isHole(h *handle, file item.Entry, span holes.Span) bool {
 	return s.done.Load() && s.holes.IsHole(span)
 }
 
+// isReadHole reports whether a chunk that had to be read from h is a hole all the same.
+func isReadHole(h *handle, chunk []byte) bool {
+	s := h.survey.Load()
+	return s != nil && s.showsHoles.Load() && len(chunk) == item.ChunkSize && !slices.ContainsFunc(chunk, func(b byte) bool { return b != 0 })
+}
+
 func (c *call) advance(s *survey, h *handle) {
 	fd, err := h.data()
 	if err != nil {
@@ -51,7 +60,9 @@ func (c *call) advance(s *survey, h *handle) {
 		if s.holes.Done() {
 			break
 		}
-		s.holes.Step(seek)
+		if s.holes.Step(seek); s.holes.HasFound() {
+			s.showsHoles.Store(true)
+		}
 	}
 	s.done.Store(s.holes.Done())
 }

@@ -8,6 +8,7 @@ Case: `late-survey-reads-holes`. Status: fixed.
 
 **Cause.** Holes are read until the survey has ended, and were then cached like data.
 
-**Fix.** A sparse file's chunk of zeros takes no room, however it was learnt.
+**Fix.** If storage shows any hole in a file, a chunk of zeros that was read takes no room either.
+At first that held for every sparse file (7e80bc24). But many tests fill the caches with sparse files on mock storage, which shows no holes. They would have tested nothing, and one failed.
 
 **Test.** `TestAFileOfManyHolesIsSurveyedAsItIsRead`.

@@ -31,6 +31,9 @@ func NewSurvey(size, blocks int64) *Survey { return &Survey{size: size, allocate
 // Done reports whether s has ended.
 func (s *Survey) Done() bool { return s.at >= s.size }
 
+// HasFound reports whether s has met a hole, and has not given up.
+func (s *Survey) HasFound() bool { return len(s.found) > 0 }
+
 // Step passes one run of data and the hole after it. Storage that cannot tell has only data, and so has a file whose holes
 // would cost more to find than to read.
 func (s *Survey) Step(seek Seek) {
