@@ -102,12 +102,11 @@ treecache run --dry-run --hosts /shared/hosts --software $at/tool --in-place $at
 treecache run --dry-run --exclude $at/conda -- srun python -c pass >/shared/excluded
 treecache run -q -- srun python train.py /dev/null 2>/shared/first
 flags=\$(sed -n 's/^  add the flags: //p' /shared/first)
-treecache run \$flags -q -- srun python train.py /dev/null 2>/shared/refused || true
-treecache run \$flags \$(sed -n 's/^add \(.*\)\. Ranks.*/\1/p' /shared/refused) -q -- srun python train.py /dev/null 2>/shared/second
+treecache run \$flags -q -- srun python train.py /dev/null 2>/shared/second
 END`, "work-on-storage")
 	assert.Contains(t, c.file(t, "dry"), `cached: "/shared/storage/projects/me/conda"`)
-	assert.Contains(t, c.file(t, "dry"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool\n")
-	assert.Contains(t, c.file(t, "dry-large"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool\n  give the launcher: --chdir='{treecache}'\"$(pwd -P)\"\n")
+	assert.Contains(t, c.file(t, "dry"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool --in-place /shared/storage/projects/me/dep/lib\n")
+	assert.Contains(t, c.file(t, "dry-large"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool --in-place /shared/storage/projects/me/dep/lib\n  give the launcher: --chdir='{treecache}'\"$(pwd -P)\"\n")
 	assert.NotContains(t, c.file(t, "dry")+c.file(t, "dry-large"), "a b", "the shell may have put this job's variables in an argument")
 	assert.Contains(t, c.file(t, "dry-large"), "uncached software that can need thousands more")
 	assert.NotContains(t, c.file(t, "dry"), "operations", "it cannot know what is left costs")
