@@ -10,7 +10,6 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -53,7 +52,11 @@ func (f *finder) addEditable(dir, file string) {
 	if isPackage {
 		searched = filepath.Dir(dir)
 	}
-	if (f.PrefixOnly || job.Within(f.WorkDir, resolved)) && !renamed && f.mayImport(f.realPath(searched), filepath.Dir(file)) {
+	mayAdd, hidden := (f.PrefixOnly || job.Within(f.WorkDir, resolved)) && !renamed && f.mayImport(f.realPath(searched)), ""
+	if mayAdd {
+		hidden = f.namesake(f.realPath(searched), filepath.Dir(file))
+	}
+	if mayAdd && hidden == "" {
 		if !slices.Contains(f.spec.Editable, f.realPath(searched)) {
 			f.spec.Editable = append(f.spec.Editable, f.realPath(searched))
 		}
@@ -63,11 +66,14 @@ func (f *finder) addEditable(dir, file string) {
 		return
 	}
 	export := fmt.Sprintf("export PYTHONPATH=%s${PYTHONPATH:+:$PYTHONPATH}", shellescape.Quote(searched))
+	if hidden != "" {
+		export += fmt.Sprintf(" (your %q would then hide another module of that name; if the job needs that one, rename yours and submit again instead)", hidden)
+	}
 	switch path, first := f.paths("PYTHONPATH"), f.searchesFirst(searched); {
 	case slices.Contains(path, dir) || slices.Contains(path, searched): // Python finds it there first
 	case !job.WithinAny(resolved, f.Named):
 		f.leave(dir, why)
-	case first && f.PrefixOnly:
+	case first && f.PrefixOnly && hidden == "":
 	case !first && job.Within(f.WorkDir, resolved) && f.Layout.IsFrozen(dir):
 		f.unserved = cmp.Or(f.unserved, fmt.Errorf("an editable install would load %q from live storage, since the ranks work there; to have the frozen code, first: %s", dir, export))
 	case f.PrefixOnly:
@@ -80,24 +86,12 @@ func (f *finder) addEditable(dir, file string) {
 // ignoresVariables matches the options of Python's that have it ignore PYTHONPATH.
 var ignoresVariables = regexp.MustCompile(`^-[bBdiOPqsSuv]*[EI]`)
 
-// mayImport reports whether PYTHONPATH can lead ranks to the frozen dir. That comes before the installed packages, and must hide none.
-func (f *finder) mayImport(dir, packages string) bool {
+// mayImport reports whether PYTHONPATH can lead ranks to the frozen dir.
+func (f *finder) mayImport(dir string) bool {
 	p := f.program
 	options := append([]string{p.Option}, f.Command[p.At:max(p.At, p.Script)]...)
-	if !job.WithinAny(dir, f.spec.FrozenCode) || f.isInPlace(dir) || slices.ContainsFunc(options, ignoresVariables.MatchString) {
-		return false
-	}
-	installed := f.list(packages)
-	return !slices.ContainsFunc(f.list(dir), func(e item.Name) bool {
-		name, isModule := strings.CutSuffix(e.Name, ".py")
-		_, asPackage := installed.Find(name)
-		_, asModule := installed.Find(name + ".py")
-		return (asPackage || asModule) && !isStray(name) && (isModule || f.has(dir, name+"/__init__.py"))
-	})
+	return job.WithinAny(dir, f.spec.FrozenCode) && !f.isInPlace(dir) && !slices.ContainsFunc(options, ignoresVariables.MatchString)
 }
-
-// isStray matches what careless packages install beside themselves.
-var isStray = namedOneOf("test tests docs examples scripts benchmarks setup conftest __init__")
 
 // searchesFirst reports whether Python begins by looking in dir under the prefix, as it does beside its script.
 func (f *finder) searchesFirst(dir string) bool {
