@@ -88,7 +88,7 @@ func TestTheCodeThatFrozenSymlinksLeadToIsFrozenToo(t *testing.T) {
 	c := asFreezer(t, `store=~/.cache/uv; mkdir -p $store/{fast,other} $packages/fast ~/{common,deeper,results} ~/env/{conda-meta,condabin,pkgs/p} src
 edit() { echo "version = $1" | tee $store/fast/__init__.py ~/env/pkgs/p/packed.py ~/common/tools.py ~/deeper/deep.py ~/settings.py >src/own.py; echo $1 | tee ~/results/n >~/beside; }
 edit 1; ln -s $store/fast/__init__.py $packages/fast; ln -s ~/env/pkgs/p/packed.py $PWD/src/own.py $packages
-ln -s ../common lib; ln -s ../deeper/deep.py ~/common; ln -s ~/settings.py ~/results .
+touch ~/common/__init__.py; ln -s ../common lib; ln -s ../deeper/deep.py ~/common; ln -s ~/settings.py ~/results .
 cat >train.py <<'END'
 import os, fast, packed, own, settings, lib.tools, lib.deep
 print(*(m.version for m in (fast, packed, own, settings, lib.tools, lib.deep)), *(open(f"{os.path.dirname(__file__)}/{n}").read().strip() for n in ("results/n", "../beside")))
@@ -98,7 +98,7 @@ SBATCH=--exclusive held b --software . <<'END'
 try -- srun python train.py
 try -- srun --chdir={treecache}$PWD sh -c '~/env/bin/python -I -c "import fast, own; print(fast.version, own.version)"'
 END
-truncate -s 2G ~/common/huge.so
+truncate -s 2G ~/huge.so; ln -s ~/huge.so ~/common
 held c --software . </dev/null 2>/shared/logs/c.err || echo unsubmitted >/shared/logs/c.out
 edit 22; rm -r $store ~/common/huge.so
 release`, "treecache", "shared-nodes")
@@ -106,25 +106,29 @@ release`, "treecache", "shared-nodes")
 	assert.Contains(t, c.stderr, "--exclude /shared/fs/me/code/lib")
 }
 
-// The second job has the links in place.
-func TestOnlyTheCodeOfALinkedDirectoryIsFrozen(t *testing.T) {
-	c := asFreezer(t, `mkdir -p ~/{runs/a,runs/b,sets/a,common/{nets,parts},tools/kit} src; touch ~/runs/{a,b}/{train.py,log} ~/sets/a/download.sh ~/{common/parts,tools/kit}/__init__.py
-edit() { echo "v = $1" | tee ~/common/{nets/net,loss,unused}.py >~/tools/tool.py; echo $1 | tee ~/{runs/a/n,sets/a/n} >~/tools/kit/n; }
-edit 1; ln -s ~/runs ~/tools ~/common/train.py src; ln -s ~/sets/a src/data; ln -s a ~/runs/latest; echo 22 >~/runs/b/n; truncate -s 2G ~/sets/a/huge
+// The last two jobs have the links in place.
+func TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed(t *testing.T) {
+	c := asFreezer(t, `mkdir -p ~/{runs/{a,b,c},sets/a/part,common/{nets,parts},tools,kit} src
+touch ~/runs/{plot.py,{a,b,c}/{train.py,log}} ~/sets/a/{,part/}download.sh ~/common/parts/__init__.py
+edit() { echo "v = $1" | tee ~/common/{nets/net,loss,unused}.py ~/kit/__init__.py >~/tools/tool.py; echo $1 | tee ~/{runs/a/n,sets/a/part/n} >~/kit/n; }
+edit 1; ln -s ~/runs ~/tools ~/kit ~/common/train.py src; ln -s ~/sets/a src/data; ln -s a ~/runs/latest; echo 22 >~/runs/b/n; truncate -s 2G ~/sets/a/huge
 echo 'from nets import net' >~/common/model.py; echo 'import loss' >~/common/parts/__init__.py
 cat >~/common/train.py <<'END'
 import os, sys, model, parts
 here = os.path.dirname(__file__); sys.path.append(here)
 from tools import tool
-print(model.net.v, parts.loss.v, tool.v, *(open(f"{here}/{n}/n").read().strip() for n in ("tools/kit", "runs/a", "runs/latest", "data")))
+print(model.net.v, parts.loss.v, tool.v, *(open(f"{here}/{n}/n").read().strip() for n in ("kit", "runs/a", "runs/latest", "data/part")))
+print(*sorted(os.listdir(here + "/runs")))
 END
-echo 'import os; from tools import tool; print(tool.v); open(os.path.dirname(__file__) + "/runs/new", "w")' >src/write.py
+echo 'import os, kit; from tools import tool; print(kit.v, tool.v); open(os.path.dirname(__file__) + "/runs/a/new", "w")' >src/write.py
 (while [ ! -e ~/stop ]; do echo >>~/runs/a/log; sleep 0.05; done) &
-held a --software . <<<'try --path ~/sets -- srun python src/train.py'
-held b --software src <<<'try --in-place src -- srun python src/write.py'
-touch ~/stop; wait; edit 22; ln -sfn b ~/runs/latest
+held a --software . --software ~/tools <<<'try --path ~/sets --in-place ~/tools -- srun python src/train.py'
+held b --software src --software ~/tools <<<'try --in-place src -- srun python src/write.py'
+held c --software src <<<'try --in-place src -- srun python src/write.py'
+touch ~/stop; wait; edit 22; ln -sfn b ~/runs/latest; rm -r ~/runs/c; mv ~/sets/a/part ~/moved; ln -s ~/moved ~/sets/a/part
 release`)
-	assert.Equal(t, "1 1 1 1 22 22 22\n1\n", c.stdout, c.stderr)
+	assert.Equal(t, "1 1 1 1 22 22 22\na b latest plot.py\n1 1\n1 22\n", c.stdout, c.stderr)
+	assert.Equal(t, 1, strings.Count(c.stderr, "add --software /shared/fs/me/tools\n"), c.stderr)
 }
 
 func TestNoFrozenBinaryLoadsAChangedLibrary(t *testing.T) {

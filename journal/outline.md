@@ -22,9 +22,17 @@ It is made from the snapshots, so it cannot disagree with them. For an older rec
 ## Symlinks
 
 A snapshot for each target's directory would be thousands for uv, and one of their common directory would take all of uv's cache. So a snapshot of that directory has only the targets, and is laid over the live one.
-Links to data and output are common. At first a directory was saved whole if it had code near its top, but one `download.sh` or one copy of `train.py` then [froze data and checkpoints](bugs/frozen-link-freezes-results.md).
-So only a package, or a directory that an environment links to, is saved whole. Of any other, only the code is. In place, a link leads to the prefix if there is code at the very top of its target.
+
+Links to data and output are common, and these often hold a `download.sh` or a copy of `train.py`. Two designs guessed from such files what a linked directory is, and a tester broke each at once. All six cases were right at a7cbcbe9, which froze no link's target.
+
+| design | trouble |
+|---|---|
+| 2b59af1c: save a directory whole if it has code near its top | It [froze checkpoints](bugs/frozen-link-freezes-results.md) and [named input](bugs/frozen-link-hides-named-input.md), and [a growing log stopped the submission](bugs/frozen-link-to-output-blocks-submit.md). |
+| 4058b85b: save only its code, and lay that over the live directory | The result was a directory that storage never had. [Removed runs came back](bugs/linked-results-list-removed-runs.md), [moved data looked missing](bugs/moved-linked-data-looks-missing.md), and [results could not be written](bugs/linked-output-with-script-is-read-only.md). |
+| **save it only if it is a package, or if the link is in an environment** | **Kept.** Any other is wholly live, so [code in it runs live](bugs/deep-linked-code-runs-live.md) unless `--software` names it. `submit` names those that have code at their top. |
+
 For a linked script, the whole directory beside it could be the user's home. So its import lines are followed, by name.
+If one names a directory there that has no `__init__.py` and is no symlink, only the code in that is saved. This is all that remains of the second design.
 
 ## RPATHs
 

@@ -37,7 +37,7 @@ func (f *jobFlags) serveFrozen(ctx context.Context) error {
 		f.Snapshots = append(f.Snapshots, r.Versions[dir])
 	}
 	f.FrozenEnvironment, f.FrozenCode, f.Unfrozen, f.FrozenLinks = r.Environment, r.Code, slices.Clone(r.Live), o.Links
-	f.Software, f.Mixed = append(f.Software, r.Code...), o.Mixed
+	f.Software = append(f.Software, r.Code...)
 	f.layout = outline.Layout{Outline: o, Dirs: dirs}
 	for _, linked := range r.Linked {
 		linked.File = r.Versions[linked.Dir]

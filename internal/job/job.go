@@ -68,8 +68,6 @@ type Spec struct {
 	FrozenLinks map[string]string
 	// Linked is the code elsewhere that their own symlinks lead to.
 	Linked []Linked
-	// Mixed are the directories of which that has only the code. A frozen symlink to one must lead to the cache.
-	Mixed []string
 	// Libraries are the frozen ones that are loaded from live storage.
 	Libraries []Library
 	// SavedNames are other names of those, or of their parts. They are sought only where the prefix alone serves them.

@@ -101,7 +101,7 @@ func (all layers) whole() (snapshots []*image.Snapshot) {
 
 // isFrozen reports whether a real path comes from a snapshot that `treecache submit` saved.
 func (all layers) isFrozen(spec *job.Spec, path string) bool {
-	return job.WithinBut(path, slices.Concat(spec.FrozenEnvironment, spec.FrozenCode), spec.Unfrozen) || slices.Contains(spec.Mixed, path) || slices.ContainsFunc(all, func(s layer) bool {
+	return job.WithinBut(path, slices.Concat(spec.FrozenEnvironment, spec.FrozenCode), spec.Unfrozen) || slices.ContainsFunc(all, func(s layer) bool {
 		return s.linked != nil && (job.WithinBut(path, s.linked.Whole, spec.Unfrozen) || s.HasFile(path))
 	})
 }

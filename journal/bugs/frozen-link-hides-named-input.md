@@ -8,6 +8,6 @@ Case: `frozen-link-hides-named-input`. Status: fixed.
 
 **Cause.** Since 2b59af1c, one script near its top had a linked directory saved whole.
 
-**Fix.** [Only its code and packages are saved](../outline.md#symlinks), and `submit` says where.
+**Fix.** [A linked directory stays wholly live](../outline.md#symlinks), unless it is a package or an environment links to it.
 
-**Test.** `TestOnlyTheCodeOfALinkedDirectoryIsFrozen`.
+**Test.** `TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed`.

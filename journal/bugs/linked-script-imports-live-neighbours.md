@@ -10,4 +10,4 @@ Case: `linked-script-imports-live-neighbours`. Status: fixed.
 
 **Fix.** What its import lines name there is saved too, with what that imports in turn. A module whose name is computed stays live.
 
-**Test.** `TestOnlyTheCodeOfALinkedDirectoryIsFrozen`.
+**Test.** `TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed`.

@@ -107,9 +107,12 @@ func isCode(file string, mode fs.FileMode) bool {
 	return strings.HasPrefix(head, "#!") || loader.Loads([]byte(head))
 }
 
-// holdsCode reports whether there is code near the top of dir. That may be a data set, so it reads few names.
-func holdsCode(top string) bool {
-	const deepest, mostNames, mostDirs = 2, 500, 20
+// These say how many levels below its top a directory is searched for code.
+const atTop, nearTop = 0, 2
+
+// holdsCode reports whether there is code in top, down to deepest. It may be a data set, so few names are read.
+func holdsCode(top string, deepest int) bool {
+	const mostNames, mostDirs = 500, 20
 	dirs := []string{top}
 	for i := 0; i < min(len(dirs), mostDirs); i++ {
 		dir, err := os.Open(dirs[i])

@@ -48,15 +48,16 @@ type lead struct {
 }
 
 // Parts returns what the symlinks of the snapshots so far lead to. The caller saves each, and has s read it.
-// A package is saved whole. Of any other directory only the code is, since the rest may be data or results.
-func (s *Survey) Parts(r Reach) ([]Part, error) {
+// A linked directory is saved only if it is a package or an environment links to it, since any other may hold data or results.
+// Unfrozen are those others that have code at their top.
+func (s *Survey) Parts(r Reach) (_ []Part, unfrozen []string, _ error) {
 	var leads []lead
 	for _, f := range s.all.Files {
 		if f.Mode.Type() == fs.ModeSymlink {
 			leads = append(leads, lead{path: f.Path, first: f.Path})
 		}
 	}
-	var whole, sifted []string
+	var whole []string
 	groups, ofEnvironment, seen, added := map[string][]string{}, map[string]bool{}, map[lead]bool{}, map[string]size{}
 	for i := 0; i < len(leads); i++ {
 		l := leads[i]
@@ -72,7 +73,7 @@ func (s *Survey) Parts(r Reach) ([]Part, error) {
 		inEnvironment := job.WithinAny(l.first, s.environment)
 		var next []string
 		group, taken := groupOf(end, l.first, point), size{1, info.Size()}
-		isWhole := info.IsDir() && inEnvironment && holdsCode(end)
+		isWhole := info.IsDir() && inEnvironment && holdsCode(end, nearTop)
 		if !inEnvironment && isPackage(end) {
 			taken = r.sizeOf(end)
 			isWhole = r.allows(taken)
@@ -82,12 +83,15 @@ func (s *Survey) Parts(r Reach) ([]Part, error) {
 			next = filesIn(end, func(e fs.DirEntry) bool { return e.Type() == fs.ModeSymlink })
 			whole, ofEnvironment[end] = append(whole, end), inEnvironment
 			groups[group] = append(groups[group], end)
-		case info.IsDir() && !isEnvironment(end) && holdsCode(end):
-			next, taken, sifted = mayBeCodeIn(end), size{}, append(sifted, end)
+		case info.IsDir() && l.path == end && !isEnvironment(end) && holdsCode(end, nearTop): // no link leads here, but a script's import
+			next, taken = mayBeCodeIn(end), size{}
+		case info.IsDir() && holdsCode(end, atTop):
+			unfrozen = append(unfrozen, end)
+			continue
 		case info.Mode().IsRegular() && (inEnvironment && info.Size() <= largestData || isCode(end, info.Mode())):
 			groups[group] = append(groups[group], end)
 			for _, link := range live { // such as a library's other names
-				if to, _ := s.follow(link); to == end && (filepath.Dir(link) == filepath.Dir(end) || slices.Contains(sifted, filepath.Dir(link))) {
+				if to, _ := s.follow(link); to == end && filepath.Dir(link) == filepath.Dir(end) {
 					its := groupOf(link, l.first, point)
 					groups[its] = append(groups[its], link)
 				}
@@ -98,15 +102,12 @@ func (s *Survey) Parts(r Reach) ([]Part, error) {
 		default:
 			continue
 		}
-		if dir := filepath.Dir(l.path); (isWhole || !info.IsDir()) && slices.Contains(sifted, dir) && !slices.Contains(s.all.Mixed, dir) {
-			s.all.Mixed = append(s.all.Mixed, dir)
-		}
 		if seen[lead{end, l.first, l.beside}] {
 			continue
 		}
 		seen[lead{end, l.first, l.beside}] = true
 		if added[l.first] = added[l.first].plus(taken); !inEnvironment && !r.allows(added[l.first]) {
-			return nil, fmt.Errorf("the symlink %q leads to more code than can be frozen; leave it live with --exclude %s", l.first, shellescape.Quote(l.first))
+			return nil, nil, fmt.Errorf("the symlink %q leads to more code than can be frozen; leave it live with --exclude %s", l.first, shellescape.Quote(l.first))
 		}
 		if l.beside != "" && (isWhole || !info.IsDir()) {
 			next = append(next, importedBy(end, l.beside)...)
@@ -122,8 +123,8 @@ func (s *Survey) Parts(r Reach) ([]Part, error) {
 			s.code = append(s.code, dir)
 		}
 	}
-	s.code = append(s.code, job.Outermost(sifted)...)
-	return partsOf(groups, whole), nil
+	unfrozen = slices.DeleteFunc(unfrozen, func(dir string) bool { return job.WithinAny(dir, whole) })
+	return partsOf(groups, whole), job.Outermost(unfrozen), nil
 }
 
 // groupOf returns the highest directory that holds end and not link, and from which a save can list its way down.

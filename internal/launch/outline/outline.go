@@ -22,8 +22,6 @@ type Outline struct {
 	Files []File
 	// Links are the targets of the symlinks outside the frozen trees by which those name each other.
 	Links map[string]string
-	// Mixed are the directories that symlinks lead to, with frozen code at their top, and of which all else is live.
-	Mixed []string
 	// Hooked are the directories of the user's code that an import hook names, unless that is setuptools'.
 	Hooked []string
 	// Libraries are those that are loaded by their ordinary paths.

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"kestrel.example/treecache/internal/image/save"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/outline"
@@ -24,7 +26,7 @@ func (r Request) complete(ctx context.Context, s store, record *Record) error {
 	if err != nil {
 		return err
 	}
-	parts, err := survey.Parts(outline.Reach{
+	parts, unfrozen, err := survey.Parts(outline.Reach{
 		MountOf: func(path string) (string, bool) {
 			point, _ := mounts.Shared(path)
 			return point, software.Servable(mounts)(path)
@@ -53,6 +55,9 @@ func (r Request) complete(ctx context.Context, s store, record *Record) error {
 			return err
 		}
 		record.Linked = append(record.Linked, part.Linked)
+	}
+	for _, dir := range unfrozen {
+		r.Notify("NOT frozen: %q, which a symlink leads to. If the job runs code from there, add --software %s", dir, shellescape.Quote(dir))
 	}
 	record.Outline = survey.Outline(activeEnvironment()).Pack()
 	return nil
