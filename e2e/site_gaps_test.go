@@ -69,6 +69,26 @@ touch over; await idle; cat out`, "treecache", "shared-nodes",
 	assert.Equal(t, "1\nmissed 0\n", c.stdout)
 }
 
+func TestAJobRunsThoughTheOneThatItSuspendsIsWaitingForStorage(t *testing.T) {
+	c := inCentre(t, `mkdir fs; bindfs -f backing fs & storage=$!
+await test -e fs/env/data
+cat >reader <<'END'
+use threads;
+threads->create(sub { sleep 600 }) if $ARGV[0];
+open my $mark, ">", "/shared/begun$ARGV[0]";
+select undef, undef, undef, 0.05 until -e "/shared/go";
+open my $file, "<", "/shared/fs/env/data";
+END
+as-user sbatch -Q --exclusive -w n1 -o low --wrap 'perl reader 0 & perl reader 1; wait'
+await test -e begun0 -a -e begun1
+kill -STOP $storage; await grep -q '^State:.T' /proc/$storage/status; touch go
+for reader in $(pgrep -x perl); do await grep -qE 'request_wait_answer|fuse' /proc/$reader/wchan; done
+AS=postdoc as-user srun -Q --partition=urgent --exclusive --mem=1 -w n1 grep -c ' /treecache fuse' /proc/mounts || echo failed
+kill -CONT $storage; scancel 1; await idle; await clean`, "treecache", "shared-nodes", "linuxproc",
+		"CENTRE_CONF=PreemptType=preempt/partition_prio\nPreemptMode=SUSPEND,GANG\nPartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF")
+	assert.Equal(t, "1\n", c.stdout)
+}
+
 // The neighbour is a mock of a step, whose processes end one by one, for longer than the prolog waits for any one.
 func TestAJobWaitsWhileItsNeighbourIsStoppingAndIsCancelledIfThatNeverDoes(t *testing.T) {
 	for name, one := range map[string]struct{ lives, want string }{"slowly": {"$(seq 15)", "1\n"}, "never": {"600", ""}} {

@@ -70,7 +70,7 @@ func runningInOtherJobs(id string) int {
 		for above := p.Parent; !isOthers && above > 1; above = procfs.ID(above).Parent() {
 			isOthers = members[above]
 		}
-		return !isOthers || p.UID == 0 || procfs.ID(p.ID).Halted() || procfs.ID(p.ID).Frozen()
+		return !isOthers || p.UID == 0 || procfs.ID(p.ID).Suspended() || procfs.ID(p.ID).Frozen()
 	}))
 }
 

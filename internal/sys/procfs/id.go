@@ -27,6 +27,13 @@ func (p ID) Blocked() bool { return p.hasThread("D") }
 // Halted reports whether all of the process's threads have ended, or are held by a signal or a tracer.
 func (p ID) Halted() bool { return !p.hasThread("RSD") }
 
+// Suspended reports whether the process is halted, or has been told to stop and only waits for a disk.
+// SIGSTOP stays pending until one thread can take it, and that thread then shows as stopped.
+func (p ID) Suspended() bool {
+	isPending := StatusOf(int(p)).Signals("ShdPnd")&(1<<(unix.SIGSTOP-1)) != 0
+	return p.Halted() || (isPending || p.hasThread("T")) && !p.hasThread("RS")
+}
+
 // Stopped reports whether a signal or a tracer holds the process.
 func (p ID) Stopped() bool { return strings.EqualFold(StatusOf(int(p)).State(), "T") }
 
