@@ -6,16 +6,19 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestSrunsHooksSpareAStepWhateverItsLimitsAndVariables(t *testing.T) {
+func TestSrunsHooksCheckAStepWhateverItsLimitsAndVariables(t *testing.T) {
 	c := inCentre(t, `cat >step <<'END'
 try() { (eval "$1"; srun "${@:2}" echo ran >/dev/null 2>said; echo "$1: $(($? != 0)) $(grep -c -m1 'fatal error' said)"); }
-try 'ulimit -v 500000'
+try 'ulimit -v 2000000'
 try 'ulimit -Sv 500000'
 try 'export GOMEMLIMIT=lots'
 try 'ulimit -v 500000' --chdir=/treecache/shared
+try 'ulimit -v 500000' --chdir=/shared/link
+try 'ulimit -v 2000000' --chdir=/shared/link
 END
-batch --wrap 'bash step'`, "treecache", withTaskProlog)
-	assert.Equal(t, "ulimit -v 500000: 0 0\nulimit -Sv 500000: 0 0\nexport GOMEMLIMIT=lots: 0 0\nulimit -v 500000: 1 1\n", c.stdout, "a step that cannot be checked must not run in /tmp")
+ln -s /treecache/shared link; batch --wrap 'bash step'`, "treecache", withTaskProlog)
+	assert.Equal(t, "ulimit -v 2000000: 0 0\nulimit -Sv 500000: 0 0\nexport GOMEMLIMIT=lots: 0 0\n"+
+		"ulimit -v 500000: 1 1\nulimit -v 500000: 1 1\nulimit -v 2000000: 1 0\n", c.stdout, "a step that cannot be checked must not run in /tmp")
 }
 
 func TestAUserWhoseIDIsInASubordinateRangeGetsAPrefix(t *testing.T) {
