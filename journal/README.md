@@ -283,3 +283,18 @@ These mechanisms are gone, and these checks were of code that has been replaced.
 | [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? | |
 | [scale](scale.md) | What did each step from 8 machines to 960 show? | |
 | first figures on [one machine](first-figures-one-machine.md) ([data](first-figures-one-machine.csv), [chart](first-figures-one-machine.svg)) and [many](first-figures-many-machines.md) ([data](first-figures-many-machines.csv), [chart](first-figures-many-machines.svg)) | How fast was it? | [today's figures](../docs/figures.md) |
+
+## Mending wrong answers
+
+| entry | question | gone |
+|---|---|---|
+| [hidden-crashes](hidden-crashes.md) | How do the tests see a crash that recovery hides? | |
+| [submit-store](submit-store.md) | What may `submit` trust and remove in its store? | |
+| [disk-budget](disk-budget.md) | How much of a node's disk may the cache keep? | |
+| [starters](starters.md) | How does a command that a rank starts by name stay frozen? | |
+| [outline](outline.md) | What is a frozen job planned from? | the watch on live files |
+| [editable-installs](editable-installs.md) | How does an editable install get frozen code? | |
+| [paths-in-words](paths-in-words.md) | Which arguments and variables lead to a snapshot? | |
+| [one-word](one-word.md) | When may a run pass, and in what order does a job end? | |
+| [no-gap](no-gap.md) | How do mounts under `/treecache` change hands? | |
+| [changed-behind-silence](changed-behind-silence.md) | What if a file has changed, and a node that may have it is silent? | |

@@ -17,3 +17,5 @@ Longer times in the code are ages of files that are compared once, and are not c
 
 **A wrong turn.** The crash file was first to lie beside the programs, in `/tmp`. Each machine of the test centre has a `/tmp` of its own, so its crashes would have gone unseen. It lies in `/var/tmp`.
 A test that mounts over that still hides it, and a lookup of it counts as an operation if `TREECACHE_TEST_ENV` lies directly in `/var/tmp`.
+
+**Shown with the fix taken out.** With the nil directory put back, `TestEachKindOfLaunchOutlastsEveryTimer` itself passed, since recovery gave right answers. The run failed on the crash file, which had the panic in `Root.environments`.

@@ -147,7 +147,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | | case | bug |
 |---|---|---|
 | fixed | [`launch2-link-chain-false-answer`](launch2-link-chain-false-answer.md) | A chain of symlinks that storage resolves gives `EACCES` or `ENOENT` by the prefix |
-| limit | [`shim-hides-real-launcher`](shim-hides-real-launcher.md) | In a script, a search of `PATH` for a launcher finds the shim, and not the real file |
+| open | [`shim-hides-real-launcher`](shim-hides-real-launcher.md) | In a script, a search of `PATH` for a launcher finds the shim, and not the real file |
 | fixed | [`reports-starter-loses-output`](reports-starter-loses-output.md) | `python $(which tool)` lost the tool's output |
 | fixed | [`reports-sourced-script`](reports-sourced-script.md) | Sourcing an environment's script ended the caller |
 | fixed | [`reports-beside-a-script`](reports-beside-a-script.md) | What lay beside `which tool` was "not found" |
@@ -180,14 +180,14 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients-start-outlives-job`](clients-start-outlives-job.md) | A one-node job that failed before `stop` left its cache running |
 | fixed | [`review-chained-job-refused`](review-chained-job-refused.md) | A job that a rank had submitted could not start the cache |
 | fixed | [`steps2-hidepid-loses-shims`](steps2-hidepid-loses-shims.md) | With `hidepid`, a script in place lost its shims, and its ranks read live storage |
-| limit | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
+| open | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
 | fixed | [`steps2-driver-rank-absent-cache`](steps2-driver-rank-absent-cache.md) | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 | fixed | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 | fixed | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
-| limit | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
+| open | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
 | fixed | [`walled-host-taken-for-down`](walled-host-taken-for-down.md) | A script exited 0 though a host was up without its cache, if only a shell could reach that host |
 | fixed | [`late-news-of-use-exits-0`](late-news-of-use-exits-0.md) | A job exited 0 though a worker had missed its input, if a mount process stalled or died just after another worker's read |
-| limit | [`check4-false-workers-fail-job`](check4-false-workers-fail-job.md) | A right job with no workers can be failed for an idle host that has no cache |
+| refused | [`check4-false-workers-fail-job`](check4-false-workers-fail-job.md) | A right job with no workers can be failed for an idle host that has no cache |
 | fixed | [`check4-status-timeout-fails-job`](check4-status-timeout-fails-job.md) | With one idle host cut off and another without its cache, a right job failed at random |
 | fixed | [`check4-late-host-used-later`](check4-late-host-used-later.md) | A late host was forgiven if a later worker used it, though an earlier one had found no input |
 | fixed | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
@@ -196,7 +196,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
 | fixed | [`clients4-tcsh-strips-mark`](clients4-tcsh-strips-mark.md) | In a csh script, `{treecache}/path` lost its braces, and ranks found no input |
 | fixed | [`clients4-submit-from-prefix-directory`](clients4-submit-from-prefix-directory.md) | A job that was submitted from a directory under the prefix started in `/tmp` |
-| limit | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
+| open | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` takes the cache away under a rank's child that has the prefix only in its variables |
 | fixed | [`clients4-suffixed-launcher-in-script`](clients4-suffixed-launcher-in-script.md) | A script's `mpirun.openmpi` was not wrapped |
 | refused | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
 | fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
@@ -206,8 +206,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`final4-reused-job-file-serves-old-snapshot`](final4-reused-job-file-serves-old-snapshot.md) | In a job of two nodes, a reused job file served the ended job's snapshot |
 | limit | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
 | refused | [`centre-heterogeneous-job`](centre-heterogeneous-job.md) | At a centre, each component of a heterogeneous job has its own snapshot |
-| limit | [`centre-other-jobs-mount`](centre-other-jobs-mount.md) | At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed |
-| limit | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, a step whose `srun` has its own `--prolog` still starts in `/tmp` |
+| open | [`centre-other-jobs-mount`](centre-other-jobs-mount.md) | At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed |
+| open | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, a step whose `srun` has its own `--prolog` still starts in `/tmp` |
 
 ## 7. The launcher changes the command
 
@@ -247,12 +247,12 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
 | fixed | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
-| limit | [`script-behind-env-loses-its-name`](script-behind-env-loses-its-name.md) | Behind `env` or `timeout`, a cached script still runs under the name `python` |
+| open | [`script-behind-env-loses-its-name`](script-behind-env-loses-its-name.md) | Behind `env` or `timeout`, a cached script still runs under the name `python` |
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 | fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
 | fixed | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache runs nothing, and `run` exits 0 |
-| limit | [`spawn-beyond-named-hosts`](spawn-beyond-named-hosts.md) | `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0 |
+| open | [`spawn-beyond-named-hosts`](spawn-beyond-named-hosts.md) | `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0 |
 | fixed | [`last4-cancelled-rank-loses-run`](last4-cancelled-rank-loses-run.md) | A cancelled or leftover rank's own `run` was refused |
 | fixed | [`last4-fork-agent-loads-live-code`](last4-fork-agent-loads-live-code.md) | `mpirun`'s ranks ran a preloaded library from live storage, and each searched storage |
 
@@ -338,9 +338,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
 | fixed | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
-| limit | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
+| open | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
 | open | [`unheld-job-overloads-storage`](unheld-job-overloads-storage.md) | A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO |
-| limit | [`ranks-part-ways-late`](ranks-part-ways-late.md) | Ranks that start alike, and later all want different files of their software, get `EIO` |
+| open | [`ranks-part-ways-late`](ranks-part-ways-late.md) | Ranks that start alike, and later all want different files of their software, get `EIO` |
 | fixed | [`scratch-leaves-cache-no-disk`](scratch-leaves-cache-no-disk.md) | A job that had filled most of its disk lost its cache there, though gigabytes were free |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
@@ -417,7 +417,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`description-never-came`](description-never-came.md) | A launch failed because its second host never got the job's description |
 | fixed | [`stress-slow-root-keeps-lead`](stress-slow-root-keeps-lead.md) | A root that was short of CPU kept the lead |
 | fixed | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
-| limit | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
+| open | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
 | fixed | [`next-front-hangs-at-once`](next-front-hangs-at-once.md) | A read of stalled storage passes 30 s if its front dies, and the next hangs in its first second |
 | fixed | [`suspension-between-two-looks`](suspension-between-two-looks.md) | A job that was suspended while a wait worked out its deadline got EIO at the thaw |
 
@@ -448,17 +448,17 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| limit | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
-| limit | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
+| open | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
+| open | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
 | limit | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
 | fixed | [`second-fetch-differs`](second-fetch-differs.md) | Bytes that the job had read could differ when they were fetched again |
 | fixed | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
-| limit | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
+| open | [`short_read`](short_read.md) | A read that fails part-way is short, for a process that has `TREECACHE_PLAIN_ERRORS=1` or that `/proc` hides |
 | fixed | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
 | limit | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
-| limit | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
-| limit | [`userns`](userns.md) | With `--in-place`, `chgrp` fails, and a copy can silently open to another group |
-| limit | [`console-script-sees-unnoticed-edit`](console-script-sees-unnoticed-edit.md) | Where only the prefix serves an environment's snapshot, a rank's child runs code that was edited after the save |
+| open | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
+| open | [`userns`](userns.md) | With `--in-place`, `chgrp` fails, and a copy can silently open to another group |
+| open | [`console-script-sees-unnoticed-edit`](console-script-sees-unnoticed-edit.md) | Where only the prefix serves an environment's snapshot, a rank's child runs code that was edited after the save |
 | open | [`uncached-python-beside-job-kills-ranks`](uncached-python-beside-job-kills-ranks.md) | A `__pycache__` made outside the job kills it |
 | open | [`new-conda-env-kills-running-job`](new-conda-env-kills-running-job.md) | `conda create` kills a running job, by adding hard links |
 | fixed | [`lmdb-reader`](lmdb-reader.md) | Another reader's lock file fails a reader of LMDB |
@@ -479,20 +479,20 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| limit | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
+| open | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
 | open | [`shell-ranks-starve-root`](shell-ranks-starve-root.md) | Shell ranks that work on slow storage flood it, and reads through the cache fail |
 | refused | [`later-program-runs-live-code`](later-program-runs-live-code.md) | A later program on a launcher's line was checked against the first one's working directory, and so could load live code |
 | fixed | [`unstartable-host-taken-for-down`](unstartable-host-taken-for-down.md) | A script exited 0 though a step had missed its file, on a host where treecache could start nothing |
 | fixed | [`securing-crashes-on-snapshot`](securing-crashes-on-snapshot.md) | The root crashed two minutes into a job that had a snapshot |
 | fixed | [`test-job-gets-other-nodes`](test-job-gets-other-nodes.md) | A test failed by chance, since Slurm gave its job other nodes than it meant |
-| open | [`ssh-meets-ending-job`](test-job-gets-other-nodes.md) | By `ssh` to a node outside its job, a process can meet the ending cache of an earlier job, and find files missing. It has no script. |
+| fixed | [`ssh-meets-ending-job`](ssh-meets-ending-job.md) | `ssh` to a node that was ending another job could find files missing under `/treecache`. |
 | open | [`readlink-fails-with-changed-target`](../twelfth-independent-check.md#findings) | In an environment, `readlink` of an unchanged symlink gives `ESTALE` once its target has changed |
 | open | [`last-hedge-hides-change`](../twelfth-independent-check.md#findings) | A changed file gave `EIO` and not `ESTALE`, when its last fetch was a hedge. It was seen once, and has no script. |
 | open | [`broken-mount-spends-fetches`](../twelfth-independent-check.md#findings) | A root with a broken mount can spend two fetches, so that one crash then costs a file. It was seen once, and has no script. |
-| limit | [`program-adds-working-directory`](program-adds-working-directory.md) | A program that itself adds the working directory to `sys.path` imports live code |
+| open | [`program-adds-working-directory`](program-adds-working-directory.md) | A program that itself adds the working directory to `sys.path` imports live code |
 | limit | [`stored-path-leads-to-siblings-view`](stored-path-leads-to-siblings-view.md) | On a site's shared node, a stored path leads into another job's older view |
 | open | [`flux-script-host-keeps-mount`](flux-kills-lingering-agents.md) | If a Flux script does not call `stop`, its own host keeps a dead mount. `TestACacheEndsWithFluxsScript` shows it on a real Flux. |
-| open | [`down-hosts-delay-end`](walled-host-taken-for-down.md) | A script's end waits up to 10 s for every 32 hosts that are down |
+| open | [`down-hosts-delay-end`](walled-host-taken-for-down.md) | A script's end waits up to 10 s for every 512 hosts that are down |
 | open | [`overloaded-errors-outlast-outage`](errors-outlast-outage.md) | After a long outage, a read of what had timed out gives `EIO` at once, until the root has caught up |
 | open | [`shards-slow-to-pacing-floor`](shards-slow-to-pacing-floor.md) | Shards of small records are fetched one by one if the input outgrows the caches |
 | fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
@@ -564,7 +564,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `--older-than 6M` was read as six minutes |
 | fixed | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | A slow first save undid a later one |
 | fixed | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant |
-| limit | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
+| open | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
 | fixed | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | A save after FILE was removed made a shared snapshot private |
 
 ### The exit status is wrong
@@ -584,7 +584,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`front-step-pid-namespace-error-exits-0`](front-step-pid-namespace-error-exits-0.md) | A failed read was not counted in a step with its own PID namespace |
 | fixed | [`hidden-process-runs-other-code`](hidden-process-runs-other-code.md) | A rank whose program cannot be read ran the next match on `PATH` |
 | fixed | [`late-sys-path-loads-wrong-module`](late-sys-path-loads-wrong-module.md) | After a `chmod` of a directory added to `sys.path`, a rank imported another module |
-| limit | [`salloc-exits-0-after-cache-ends-job`](salloc-exits-0-after-cache-ends-job.md) | `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step |
+| open | [`salloc-exits-0-after-cache-ends-job`](salloc-exits-0-after-cache-ends-job.md) | `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step |
 | fixed | [`auto-hetjob-killed-with-no-reason`](auto-hetjob-killed-with-no-reason.md) | An error in a later component killed a heterogeneous job with no reason given |
 | fixed | [`history-paused-front-fails-plain-errors-job`](history-paused-front-fails-plain-errors-job.md) | A pause of the mount process failed a job with `TREECACHE_PLAIN_ERRORS=1` |
 | fixed | [`start-idle-host-disk-fails-job`](start-idle-host-disk-fails-job.md) | A node that could not delete its directory failed a right job |
@@ -618,7 +618,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`reports-site-in-place-rewrites-links`](reports-site-in-place-rewrites-links.md) | At a site, an absolute symlink in a directory in place gained the prefix |
 | fixed | [`reports-container-loses-linked-input`](reports-container-loses-linked-input.md) | At a site, the Apptainer recipe lost input that is an absolute symlink |
 | refused | [`site-cache-lacks-jobs-groups`](site-cache-lacks-jobs-groups.md) | A job is ended if its site's cache lacks the group that lets it read a file |
-| limit | [`site-cache-started-by-ssh-lacks-group`](site-cache-started-by-ssh-lacks-group.md) | A site's cache that only `ssh` has started can lack a group of the job's later steps |
+| open | [`site-cache-started-by-ssh-lacks-group`](site-cache-started-by-ssh-lacks-group.md) | A site's cache that only `ssh` has started can lack a group of the job's later steps |
 | fixed | [`site-partition-update-stacks-jobs`](site-partition-update-stacks-jobs.md) | Opening an exclusive partition by `scontrol update` let one job mount over another's `/treecache` |
 | fixed | [`site-view-restart-cuts-off-shared-job`](site-view-restart-cuts-off-shared-job.md) | A restart of the view cut jobs off from their working directory |
 | fixed | [`reports-preempted-job-loses-its-directory`](reports-preempted-job-loses-its-directory.md) | A preempted job lost its working directory under `/treecache` |
@@ -630,7 +630,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | | case | bug |
 |---|---|---|
 | refused | [`user-private-tmp-plain-srun-finds-no-input`](user-private-tmp-plain-srun-finds-no-input.md) | Where each step has its own mount namespace, a process that is not wrapped finds nothing under the prefix, and the job exits 0 |
-| limit | [`rank-srun-private-tmp-finds-no-input`](rank-srun-private-tmp-finds-no-input.md) | Where each step has its own mount namespace, a rank's own plain `srun` finds no input, and the job exits 0 |
+| open | [`rank-srun-private-tmp-finds-no-input`](rank-srun-private-tmp-finds-no-input.md) | Where each step has its own mount namespace, a rank's own plain `srun` finds no input, and the job exits 0 |
 | refused | [`marked-script-on-login-node-finds-no-input`](marked-script-on-login-node-finds-no-input.md) | A script whose line has `{treecache-exec}` finds no input on a login node, and the job exits 0 |
 | fixed | [`start-with-mistyped-flag-goes-on`](start-with-mistyped-flag-goes-on.md) | A script goes on with no cache after `treecache start` has refused a mistyped flag |
 | refused | [`exclude-with-start-does-nothing`](exclude-with-start-does-nothing.md) | `start --exclude DIR` is accepted, and a step that names DIR by the prefix still gets the cache |
@@ -668,10 +668,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`truth-mapped-edit-stays-stale`](truth-mapped-edit-stays-stale.md) | A finished edit through `mmap` on tmpfs was never seen by the launch memory, a save or `diff` |
 | fixed | [`partial-truncation-served`](partial-truncation-served.md) | A file that was being cut to half its size was served at the new size |
 | limit | [`brief-outage-becomes-missing`](brief-outage-becomes-missing.md) | Outages of milliseconds behind a file server leave files "not found" for the rest of the job |
-| limit | [`closed-directory-change-unseen`](closed-directory-change-unseen.md) | A job from a snapshot reads a new file from a closed directory, if storage's clock lags and cannot be read |
+| fixed | [`closed-directory-change-unseen`](closed-directory-change-unseen.md) | A job from a snapshot reads a new file from a closed directory, if storage's clock lags and cannot be read |
 | limit | [`piece-differs-from-chunk`](piece-differs-from-chunk.md) | Two nodes read different bytes of a file that a writer has had mapped on an exported tmpfs for over two minutes |
-| limit | [`server-keeps-attributes-mixes`](server-keeps-attributes-mixes.md) | On a server of an unknown type that answers a forced stat from its own cache, a rank reads old and new bytes; the known types are refused |
-| limit | [`unseen-writeback-fuse-mixes`](unseen-writeback-fuse-mixes.md) | On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes |
+| open | [`server-keeps-attributes-mixes`](server-keeps-attributes-mixes.md) | On a server of an unknown type that answers a forced stat from its own cache, a rank reads old and new bytes; the known types are refused |
+| open | [`unseen-writeback-fuse-mixes`](unseen-writeback-fuse-mixes.md) | On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes |
 | fixed | [`exported-image-served-stale`](exported-image-served-stale.md) | A launch memory served old bytes from an exported EROFS image that was rebuilt |
 | fixed | [`nfs-in-nfs-mounted-mid-job`](nfs-in-nfs-mounted-mid-job.md) | NFS that was mounted by hand inside NFS during the job was served |
 | refused | [`union-branch-change-unseen`](union-branch-change-unseen.md) | On mergerfs, a file that was removed from the second branch during the job was missing from the listing |
@@ -709,7 +709,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`input-shuffled-epochs-lose-input-that-fits`](input-shuffled-epochs-lose-input-that-fits.md) | Shuffled epochs over input that fits the caches use up its fetches, and then give EIO |
 | fixed | [`history-shuffled-epochs-fail-though-input-fits`](history-shuffled-epochs-fail-though-input-fits.md) | Shuffled epochs over input that fits in half of the caches give EIO by the second to fourth epoch, with no fault |
 | fixed | [`input-mid-size-files-that-fit-are-lost`](input-mid-size-files-that-fit-are-lost.md) | Files of a few hundred KB that fit the caches lose their only copies, and give EIO in a later epoch |
-| fixed | [`history-small-caches-lose-midsize-files`](history-small-caches-lose-midsize-files.md) | Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO |
+| open | [`history-small-caches-lose-midsize-files`](history-small-caches-lose-midsize-files.md) | Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO |
 | fixed | [`memory-snapshot-chunks-crowd-out-input`](memory-snapshot-chunks-crowd-out-input.md) | A centre's snapshot makes a job fail with `EIO` on its input, though all that the job reads takes 40% of its caches |
 | fixed | [`input-one-shuffled-pass-of-large-records-fails`](input-one-shuffled-pass-of-large-records-fails.md) | A single shuffled pass by `pread` over records of just over 1 MiB gives EIO |
 | fixed | [`history-one-mapped-shuffled-pass-fails`](history-one-mapped-shuffled-pass-fails.md) | One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault |
@@ -721,7 +721,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`input-full-disks-fail-one-pass`](input-full-disks-fail-one-pass.md) | When the job fills its nodes' local disks, one pass in order over the input gives EIO |
 | fixed | [`front-hard-links-share-fetch-limit`](front-hard-links-share-fetch-limit.md) | A single pass over large input fails with `EIO` if a file has four hard links in it |
 | fixed | [`input-second-shuffled-pass-fails`](input-second-shuffled-pass-fails.md) | The second shuffled pass over large input fails, though the launch says that three are allowed |
-| fixed | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
+| open | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
 | open | [`input-third-pass-leaves-slow-node-behind`](input-third-pass-leaves-slow-node-behind.md) | In the third pass over large input, nodes that read a little slower get EIO |
 | open | [`input-slow-link-in-last-pass-stalls-job`](input-slow-link-in-last-pass-stalls-job.md) | In the last allowed pass, one standby with a slow link stalls the whole job, and healthy nodes get EIO |
 | fixed | [`late-reader-loses-last-fetch`](late-reader-loses-last-fetch.md) | In a third pass, a rank that reads all files' headers before their bodies gets `EIO` for many of them, with no fault |
@@ -818,7 +818,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core-case-twin-miss-gives-estale`](core-case-twin-miss-gives-estale.md) | After an editor saved `Makefile`, the missing name `makefile` gave `ESTALE` |
 | fixed | [`core-directory-replaced-by-link-gives-eio`](core-directory-replaced-by-link-gives-eio.md) | On FUSE, files below a directory that gave way to a symlink gave `EIO` after 10 s |
 | fixed | [`core-earlier-calls-use-up-deadline`](core-earlier-calls-use-up-deadline.md) | On slow storage, a rank that went down a tree got `EIO` from a call that had waited only 3 s |
-| limit | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
+| open | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
 | fixed | [`core-listing-above-mounts-omits-links`](core-listing-above-mounts-omits-links.md) | On several machines, the listing of a local directory above storage lacked its symlinks into storage |
 | fixed | [`core-local-denial-is-kept`](core-local-denial-is-kept.md) | On a local disk, a wrong denial of one second lasted for the rest of the job |
 | fixed | [`core-long-deadline-delays-retry`](core-long-deadline-delays-retry.md) | With a long `--deadline`, a storage error of one second stalled a read for minutes |
@@ -859,7 +859,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step could run for a moment in `/tmp`, and `sbatch --wait` exited 0 for a refused script |
 | refused | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
-| limit | [`step-zero-misses-signal`](step-zero-misses-signal.md) | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
+| open | [`step-zero-misses-signal`](step-zero-misses-signal.md) | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
 | open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages |
 | fixed | [`chmod-above-snapshot-fails-job`](chmod-above-snapshot-fails-job.md) | On FUSE, a `chmod` above a snapshot's file failed the jobs that read it |
 | fixed | [`copied-results-look-like-a-move`](copied-results-look-like-a-move.md) | On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE` |
@@ -886,7 +886,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`exclude-among-input-ignored`](exclude-among-input-ignored.md) | `--exclude` does nothing for a directory beside the code that also lies among input |
 | fixed | [`exclude-hides-input-from-walk`](exclude-hides-input-from-walk.md) | Since 1afbab37, a walk of cached input passes over a directory of --exclude, and the job exits 0 |
 | fixed | [`exclude-twice-by-link-stops-mount`](exclude-twice-by-link-stops-mount.md) | Since 1afbab37, the cache cannot start if one --exclude leads by a symlink into another |
-| limit | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
+| open | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
 | limit | [`exported-tmpfs-edit-stays-stale`](exported-tmpfs-edit-stays-stale.md) | A finished edit through `mmap` on an exported tmpfs is not seen by the launch memory, a save or `diff` |
 | fixed | [`first-launch-changes-own-home`](first-launch-changes-own-home.md) | A user's first launch on whole nodes makes ~/.local/state after its view is fixed, and its own Python ranks are killed if the home is cached |
 | fixed | [`first-local-launch-changes-own-home`](first-local-launch-changes-own-home.md) | Since bba17a02, a first launch on one machine changes ~/.local after its view is fixed, and its Python is killed |
@@ -899,7 +899,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`input-lost-node-fails-later-pass`](input-lost-node-fails-later-pass.md) | A node that is lost in the second pass over large input makes reads fail on healthy nodes |
 | fixed | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
 | fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |
-| open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over a dozen environments at unlike paths, an install in one can get no warning |
+| fixed | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over a dozen environments at unlike paths, an install in one can get no warning |
 | fixed | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | A data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
 | fixed | [`mistyped-path-in-snapshot-runs-empty`](mistyped-path-in-snapshot-runs-empty.md) | A mistyped `--path` below a saved directory was accepted, so ranks found no input |
 | refused | [`noatime-everywhere-finds-no-input`](noatime-everywhere-finds-no-input.md) | With `/tmp` and `/dev/shm` both `noatime`, a script on a login node finds no input, and the job exits 0 |
@@ -912,7 +912,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`purged-link-and-version-lock-out-readers`](purged-link-and-version-lock-out-readers.md) | After a purge of both FILE and its version, the next save was silently private |
 | fixed | [`relative-argument-skips-snapshot`](relative-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `../data` reads live storage, and the job exits 0 |
 | fixed | [`resharded-data-looks-purged`](resharded-data-looks-purged.md) | A data set that was rewritten under new names was refused as purged |
-| limit | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
+| open | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
 | fixed | [`site-dead-node-lets-step-run-in-tmp`](site-dead-node-lets-step-run-in-tmp.md) | While a node of the job was down, a step from a cached directory ran in `/tmp` and exited 0 |
 | open | [`site-direct-srun-ignores-variables`](site-direct-srun-ignores-variables.md) | `srun /treecache/.../PROGRAM` on a login node ignored `TREECACHE_PATH` |
 | fixed | [`site-earlier-step-variable-cancels-job`](site-earlier-step-variable-cancels-job.md) | A TREECACHE_ variable given to one srun only is used for the cache that a later srun starts, which cancels a right job |
@@ -924,7 +924,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-slow-controller-lets-script-run-in-tmp`](site-slow-controller-lets-script-run-in-tmp.md) | If `slurmctld` paused, a script from a cached directory ran in `/tmp` |
 | fixed | [`stat-of-denied-file-fails-job`](stat-of-denied-file-fails-job.md) | `stat` of a small file that the server denied in spite of its mode gave `EIO` |
 | fixed | [`swap-then-marker-mixes-again`](swap-then-marker-mixes-again.md) | A data set that is swapped in and then gains a name gives a mixture, behind an export of mergerfs |
-| limit | [`swapped-clone-with-new-name-mixes`](swapped-clone-with-new-name-mixes.md) | A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions |
+| open | [`swapped-clone-with-new-name-mixes`](swapped-clone-with-new-name-mixes.md) | A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions |
 | fixed | [`tools-first-launch-changes-home`](tools-first-launch-changes-home.md) | A user's first launch with whole nodes writes in `~/.local` after taking its view, and so kills its own ranks if the home is cached |
 | fixed | [`tools-launch-meets-save-not-found`](tools-launch-meets-save-not-found.md) | On FUSE storage, a launch that starts just as a save replaces FILE fails with "no such file or directory" |
 | fixed | [`tools-new-files-hide-purge`](tools-new-files-hide-purge.md) | A purged tree replaced its snapshot if it had gained files since |
@@ -979,7 +979,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-working-dir-variable-runs-step-in-tmp`](site-working-dir-variable-runs-step-in-tmp.md) | A step whose directory came from `SLURM_WORKING_DIR` ran in `/tmp` |
 | fixed | [`site-writable-on-ignored-while-entered`](site-writable-on-ignored-while-entered.md) | `writable-on` does not take effect while any shell is under /treecache, and the remedy that `doctor` gives does nothing |
 | open | [`snapshot-fallback-by-content-fails-records`](snapshot-fallback-by-content-fails-records.md) | One shuffled pass over a large snapshot gives EIO for unchanged files, if their stamps cannot vouch for them |
-| limit | [`swap-with-marker-before-any-subdirectory`](swap-with-marker-before-any-subdirectory.md) | Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories |
+| open | [`swap-with-marker-before-any-subdirectory`](swap-with-marker-before-any-subdirectory.md) | Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories |
 | fixed | [`tools-doctor-passes-node-without-site-conf`](tools-doctor-passes-node-without-site-conf.md) | `doctor` passes a node that has the hooks but no site.conf, where every job that uses /treecache is cancelled |
 | fixed | [`tools-unchanged-save-forgets-private`](tools-unchanged-save-forgets-private.md) | After a rollback, a confirmed `save --public=false` is forgotten, and the next plain save is public again |
 | refused | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | On mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
@@ -991,7 +991,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`git-takes-files-for-changed`](git-takes-files-for-changed.md) | `git describe --dirty` fails beside `__file__` in a repository with LFS, and the job exits 0 |
 | limit | [`git-fails-in-fresh-lfs-clone`](git-fails-in-fresh-lfs-clone.md) | `git describe --dirty` fails under the prefix in a fresh clone with LFS |
 | fixed | [`order-file-with-cr-loses-lines`](order-file-with-cr-loses-lines.md) | An order file with bare CR line ends keeps only its first line |
-| limit | [`probe-refuses-other-jobs-write`](probe-refuses-other-jobs-write.md) | A launch's probe of the quota can refuse a write of the same user's outside that launch |
+| fixed | [`probe-refuses-other-jobs-write`](probe-refuses-other-jobs-write.md) | A launch's probe of the quota can refuse a write of the same user's outside that launch |
 | fixed | [`writers-lock-unseen`](writers-lock-unseen.md) | A reader gets zeros from an HDF5 file that a writer has locked, where storage refuses it |
 | fixed | [`snapshot-keeps-locked-file`](snapshot-keeps-locked-file.md) | A snapshot that is saved while a writer has a file locked serves it to readers that lock |
 | fixed | [`lock-takes-other-links-error`](lock-takes-other-links-error.md) | A shared lock on an unchanged file gives ESTALE because the directory of another hard link to it was renamed |
@@ -1017,3 +1017,209 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`gates-out-of-order-earn-too-much`](gates-out-of-order-earn-too-much.md) | Gates in another order fetched unused files, and kept the old trace |
 | open | [`trace-fetches-unused-large-files`](trace-fetches-unused-large-files.md) | A launch that reads a few of its trace's large files costs storage over five times its own operations |
 | fixed | [`only-chunk-slows-lone-rank`](only-chunk-slows-lone-rank.md) | A lone rank read sources a tenth slower from far storage |
+
+## Found at a7cbcbe9 and since
+
+### Open
+
+| | case | bug |
+|---|---|---|
+| open | [`first-lock-needs-storage`](first-lock-needs-storage.md) | The first lock on any other cached file needs storage |
+| open | [`readers-lock-is-not-shown`](readers-lock-is-not-shown.md) | `F_GETLK` does not show another reader's lock |
+| open | [`editable-project-cannot-write-results`](editable-project-cannot-write-results.md) | A frozen editable project cannot write to results that it finds from its package |
+| open | [`rebuilt-venv-kills-frozen-job`](rebuilt-venv-kills-frozen-job.md) | At a site, making the venv anew kills a running frozen job |
+| open | [`small-address-limit-kills-srun`](small-address-limit-kills-srun.md) | At a site, every `srun` is killed in a job with little address space |
+| open | [`pipe-in-place-kills-ranks`](pipe-in-place-kills-ranks.md) | Two ranks can no longer meet at a named pipe in a directory that is in place |
+| open | [`deep-linked-code-runs-live`](deep-linked-code-runs-live.md) | Code in a linked directory that is no package runs live |
+| open | [`frozen-library-by-search-path-kills-job`](frozen-library-by-search-path-kills-job.md) | An upgrade fails a frozen job that would have loaded the frozen library |
+| open | [`cache-shares-unseen-quota`](cache-shares-unseen-quota.md) | Under a quota that the cache has not run into, the job's output can be refused |
+| open | [`hidden-process-cannot-write-through-link`](hidden-process-cannot-write-through-link.md) | A program that `/proc` hides cannot write through a symlink in a directory that is in place |
+| open | [`pids-max-crashes-cache`](pids-max-crashes-cache.md) | The cache crashes when ranks use up the control group's `pids.max` |
+| open | [`frozen-script-on-shared-node-runs-live`](frozen-script-on-shared-node-runs-live.md) | On a site's shared nodes, a frozen job reads live code under `/treecache` if no `srun` names it |
+| open | [`dropped-ssh-fails-later-tasks`](dropped-ssh-fails-later-tasks.md) | After a host's `ssh` has dropped, each later `run` there waits 30 s and fails |
+| open | [`hold-fooled-by-small-files`](hold-fooled-by-small-files.md) | If the input's first files are small, a large job is not held for its large ones, and ranks get EIO |
+| open | [`small-files-first-end-hold`](small-files-first-end-hold.md) | If named input has a few hundred small files above its large ones, the hold ends at once, and ranks get EIO |
+| open | [`hold-ends-at-once-for-large-file`](hold-ends-at-once-for-large-file.md) | If the input is a few large files that just outgrow the caches, nothing is preloaded, and a large job's ranks get EIO |
+| open | [`large-file-over-caches-not-held`](large-file-over-caches-not-held.md) | A large job is not held at all if its input is one file a little larger than the caches keep, and its ranks get EIO |
+| open | [`new-root-ends-hold-early`](new-root-ends-hold-early.md) | If the root node is paused during the hold for small files, the new root node ends the hold at once, and healthy nodes get EIO |
+| open | [`root-restart-in-waves-starts-all`](root-restart-in-waves-starts-all.md) | If the root node's cache process is killed during a wave, all other nodes start their ranks at once, and get EIO |
+| open | [`waves-pile-up`](waves-pile-up.md) | Each wave is let start while those before it still fill storage, so ranks that load in their own orders get EIO |
+| open | [`remembered-launch-has-no-waves`](remembered-launch-has-no-waves.md) | A large launch whose memory lacks most of its software has no waves, and ranks get EIO |
+| open | [`preload-refuses-sparse-input`](preload-refuses-sparse-input.md) | `--preload` refuses a sparse file whose data fits the caches many times over |
+| open | [`hung-subdirectory-fails-held-job`](hung-subdirectory-fails-held-job.md) | One hung directory below `--path`, which no rank wants, keeps a large job from starting, and then fails it |
+| open | [`brief-outage-benches-all-readers`](brief-outage-benches-all-readers.md) | With `--readers`, a few seconds of storage errors bench every reader for a minute, and a held job's ranks get EIO |
+| open | [`announced-records-on-disk-give-eio`](announced-records-on-disk-give-eio.md) | Announced records of input that is all cached on a healthy disk are fetched from storage again, and then give `EIO` |
+| open | [`full-link-fetches-twice`](full-link-fetches-twice.md) | On equal slow links, the root node takes its own queue for stuck reads, so storage serves chunks twice though nothing fails |
+| open | [`slow-storage-makes-readers-fetch-twice`](slow-storage-makes-readers-fetch-twice.md) | On slow storage, healthy readers are taken for failed, and their chunks are fetched twice |
+| open | [`checkpoint-makes-input-fetched-again`](checkpoint-makes-input-fetched-again.md) | One checkpoint that the job writes to the local disk makes storage serve half of the input again |
+| open | [`lost-rack-overfills-far-replicas`](lost-rack-overfills-far-replicas.md) | After a rack is lost, input that fits the remaining caches uses up its fetches, and healthy nodes get EIO |
+| open | [`unequal-caches-overflow`](unequal-caches-overflow.md) | If a few nodes have most of the cache space, input that fits is fetched three times, and then gives EIO |
+| open | [`shuffled-pass-floods-network`](shuffled-pass-floods-network.md) | One shuffled pass over input that outgrows the caches sends 30 times the input between nodes, and takes a core on each |
+| open | [`each-pause-leaks-memory`](each-pause-leaks-memory.md) | Each brief pause of one node costs the other nodes' cache processes memory for good, in proportion to the items that they keep |
+| open | [`announced-records-run-job-out-of-ram`](announced-records-run-job-out-of-ram.md) | A rank that announces 80 MB of records with `WILLNEED` swells the mount process by 200 MiB or more, and is killed at the job's limit |
+| open | [`record-calls-healthy-node-down`](record-calls-healthy-node-down.md) | A centre's record of a healthy job often says that nodes were down, and lacks all that their ranks read |
+| open | [`report-denies-use-after-late-restart`](report-denies-use-after-late-restart.md) | If the mount process is killed as the ranks end, the report says that the cache "did NOT serve this job", though it served all of it |
+| open | [`status-fails-after-upgrade`](status-fails-after-upgrade.md) | After an upgrade, `treecache status` says that a healthy cache does not answer |
+| open | [`salloc-on-other-cluster-is-refused`](salloc-on-other-cluster-is-refused.md) | Under `salloc --clusters=OTHER`, plain `srun` works, but `treecache run -- srun` fails with "Invalid job id" |
+| open | [`remote-shell-keeps-quotes`](remote-shell-keeps-quotes.md) | A quoted option in site.conf's `remote-shell` passes `doctor`, and fails every launch that uses it |
+| open | [`core-killed-mount-process-eio-exits-0`](core-killed-mount-process-eio-exits-0.md) | A mount process that is killed in mid-copy gives a rank EIO, and the job exits 0 |
+| open | [`root-lost-after-hold-gives-eio`](root-lost-after-hold-gives-eio.md) | On slow links, losing the root node just after the hold gives EIO on healthy nodes |
+| open | [`status-hangs-if-first-node-is-down`](status-hangs-if-first-node-is-down.md) | `status --job` hangs if the job's first node is down |
+
+### Ended
+
+| | case | bug |
+|---|---|---|
+| fixed | [`beegfs-files-never-count-as-unchanged`](beegfs-files-never-count-as-unchanged.md) | On BeeGFS, files that were written in place never counted as unchanged |
+| fixed | [`core-fifo-hangs-and-takes-writes`](core-fifo-hangs-and-takes-writes.md) | A named pipe in the cache hung its reader, and lost what was written |
+| fixed | [`evicted-memory-unsecures-environment`](evicted-memory-unsecures-environment.md) | A secured job lost that protection with its launch memory |
+| fixed | [`failed-read-ahead-kills-healthy-read`](failed-read-ahead-kills-healthy-read.md) | A failed read-ahead killed a process in a read of another file |
+| fixed | [`false-hole-served-as-zeros`](false-hole-served-as-zeros.md) | A false hole was served as zeros |
+| fixed | [`first-user-closes-packs-dir`](first-user-closes-packs-dir.md) | The first user closed a new packs directory to all others |
+| fixed | [`host-named-node-drops-hosts`](host-named-node-drops-hosts.md) | A machine called `node` was taken for a heading |
+| fixed | [`job-end-elects-a-root`](job-end-elects-a-root.md) | At the end of a healthy job, the nodes that were left elected a new root |
+| fixed | [`late-survey-reads-holes`](late-survey-reads-holes.md) | A sparse file of many runs had its holes cached |
+| fixed | [`many-holes-multiply-operations`](many-holes-multiply-operations.md) | A save made two seeks for every small hole |
+| fixed | [`node-takes-files-for-one`](node-takes-files-for-one.md) | Inode numbers were too large for JavaScript |
+| fixed | [`old-32-bit-program-cannot-list-snapshot`](old-32-bit-program-cannot-list-snapshot.md) | A 32-bit program found no names at the top of a snapshot |
+| fixed | [`old-32-bit-program-cannot-stat`](old-32-bit-program-cannot-stat.md) | A 32-bit program could not stat cached files |
+| fixed | [`one-false-seek-still-gives-zeros`](one-false-seek-still-gives-zeros.md) | A false `SEEK_DATA` alone still gave zeros |
+| fixed | [`order-from-snapshot-launch-erases-order`](order-from-snapshot-launch-erases-order.md) | An order from a launch of the snapshot replaced the snapshot's own |
+| fixed | [`outage-leaves-environment-unsecured`](outage-leaves-environment-unsecured.md) | An outage left some files unsecured for good |
+| fixed | [`packs-in-tmpfs-kill-rank`](packs-in-tmpfs-kill-rank.md) | Packs in a tmpfs got a rank killed |
+| fixed | [`securing-counts-each-source-as-a-mib`](securing-counts-each-source-as-a-mib.md) | Securing counted each compiled source as a whole MiB |
+| fixed | [`securing-drops-what-outage-hit`](securing-drops-what-outage-hit.md) | An outage made securing drop whole subtrees for good |
+| fixed | [`securing-skips-conda-env-below-base`](securing-skips-conda-env-below-base.md) | An environment below a cached conda base was never secured |
+| fixed | [`securing-skips-environment-in-path`](securing-skips-environment-in-path.md) | An environment below a `--path` was never secured |
+| fixed | [`securing-skips-packages-on-nfs`](securing-skips-packages-on-nfs.md) | On NFS, securing left out the later packages of a large directory |
+| fixed | [`settings-misread-in-silence`](settings-misread-in-silence.md) | Some settings were misread in silence |
+| fixed | [`short-pause-deposes-the-root`](short-pause-deposes-the-root.md) | A pause of a whole job for 1.1 to 3 s deposed its healthy root |
+| fixed | [`short-pause-restarts-the-watcher`](short-pause-restarts-the-watcher.md) | A pause of 3 s let a read on a hung node last 40 s |
+| fixed | [`snapshot-job-panics`](snapshot-job-panics.md) | The root node panicked every two minutes in a job with a snapshot, and no test noticed |
+| fixed | [`table-misjudges-three-file-systems`](table-misjudges-three-file-systems.md) | The table of file systems misjudged BeeGFS, OrangeFS and CephFS |
+| fixed | [`hold-skips-input-below-software`](hold-skips-input-below-software.md) | With `--software . --path data`, the input was never preloaded |
+| fixed | [`socket-through-link-in-place-fails`](socket-through-link-in-place-fails.md) | An ordinary process could not bind, connect or watch through a symlink in a directory in place |
+| fixed | [`cached-database-needs-storage`](cached-database-needs-storage.md) | A preloaded SQLite database could not be queried while storage stalled |
+| fixed | [`frozen-editable-child-runs-live`](frozen-editable-child-runs-live.md) | A child of a frozen job imported the live editable project |
+| fixed | [`frozen-editable-command-refused`](frozen-editable-command-refused.md) | A frozen project with `pip install -e .` could not run its own command |
+| fixed | [`shell-that-uses-prefix-refused`](shell-that-uses-prefix-refused.md) | A shell that ran its code by `{treecache}` was refused |
+| fixed | [`frozen-job-refused-for-plain-word`](frozen-job-refused-for-plain-word.md) | Frozen jobs were refused for a plain argument, and for variables of other languages |
+| fixed | [`frozen-program-loads-library-from-workdir`](frozen-program-loads-library-from-workdir.md) | A frozen program loaded the live library from its working directory |
+| refused | [`site-advice-runs-live-environment`](site-advice-runs-live-environment.md) | At a site, a frozen job that followed the advice of its cancellation ran the live environment |
+| refused | [`editable-project-hides-standard-module`](editable-project-hides-standard-module.md) | A frozen editable project's file hid Python's own module of that name |
+| fixed | [`frozen-command-loses-output`](frozen-command-loses-output.md) | In a frozen job, `python $(which tool)` lost the tool's output |
+| fixed | [`frozen-which-misses-neighbours`](frozen-which-misses-neighbours.md) | In a frozen job, what lay beside `which tool` was missing |
+| fixed | [`frozen-source-ends-shell`](frozen-source-ends-shell.md) | In a frozen job, sourcing a script from `PATH` ended the shell |
+| fixed | [`wrapped-venv-python-has-live-base`](wrapped-venv-python-has-live-base.md) | A frozen venv's Python ran on its live base if a wrapper started it by its full path |
+| fixed | [`command-by-sbang-runs-live-code`](command-by-sbang-runs-live-code.md) | A frozen command that uses Spack's `sbang` ran live code |
+| fixed | [`frozen-job-follows-relinked-base`](frozen-job-follows-relinked-base.md) | A frozen venv ran a newer base Python if the link to its base was moved |
+| fixed | [`remade-venv-unfreezes-base`](remade-venv-unfreezes-base.md) | A venv that was made anew while its job waited ran on a live base, or was killed |
+| fixed | [`frozen-link-hides-live-input`](frozen-link-hides-live-input.md) | Input that `--path` named through a symlink in frozen code was that of the submission |
+| fixed | [`later-install-fails-frozen-job`](later-install-fails-frozen-job.md) | An editable install after `treecache submit` failed the jobs that were waiting |
+| fixed | [`uninstalled-command-fails-frozen-task`](uninstalled-command-fails-frozen-task.md) | A frozen job with no `srun` failed with 127 if its command was uninstalled |
+| fixed | [`unchanged-conda-base-said-changed`](unchanged-conda-base-said-changed.md) | A job that froze conda's base was told that it had changed |
+| fixed | [`editable-project-stays-live`](editable-project-stays-live.md) | A frozen project that was installed with `pip install -e .` was imported live |
+| fixed | [`frozen-links-lead-to-live-packages`](frozen-links-lead-to-live-packages.md) | `treecache submit` did not freeze packages that are symlinks |
+| fixed | [`frozen-extension-loads-live-library`](frozen-extension-loads-live-library.md) | In a frozen environment, an extension that pip had compiled loaded the live libraries |
+| fixed | [`frozen-program-loads-live-library`](frozen-program-loads-live-library.md) | A frozen program loaded a live library if its RPATH named the frozen directory itself |
+| fixed | [`frozen-variable-keeps-live-entries`](frozen-variable-keeps-live-entries.md) | In a frozen job, only the first path of a list such as `LD_PRELOAD` was frozen |
+| fixed | [`uv-run-imports-live-code`](uv-run-imports-live-code.md) | A frozen job that started `python -m` through `uv run` imported the live code |
+| fixed | [`generated-script-imports-live-code`](generated-script-imports-live-code.md) | A script that the job wrote beside frozen code imported the live code |
+| fixed | [`unwrapped-launcher-runs-live-code`](unwrapped-launcher-runs-live-code.md) | A frozen job whose launcher could not be wrapped ran the live environment |
+| fixed | [`wrapper-line-leaves-own-code-uncached`](wrapper-line-leaves-own-code-uncached.md) | With the manual's line for a shell script, `--software .` cached nothing |
+| fixed | [`readme-job-refused-with-own-build`](readme-job-refused-with-own-build.md) | At a site, the README's first job was refused if the user had built treecache |
+| fixed | [`parallel-frozen-steps-refused`](parallel-frozen-steps-refused.md) | At a site, only one of a frozen job's four parallel launches ran |
+| fixed | [`usual-pythonpath-line-refuses-frozen-job`](usual-pythonpath-line-refuses-frozen-job.md) | `export PYTHONPATH=$PWD:$PYTHONPATH` got a job with frozen code refused |
+| fixed | [`advised-flag-is-refused`](advised-flag-is-refused.md) | For a user in two groups, the advised `--software` got the next job refused |
+| fixed | [`subuid-range-refuses-real-user`](subuid-range-refuses-real-user.md) | A user whose ID lay in a range of `/etc/subuid` could not launch from a login node |
+| fixed | [`step-in-tmp-waits-for-unrelated-node`](step-in-tmp-waits-for-unrelated-node.md) | `srun --chdir=/tmp` waited for a hung node outside its step |
+| fixed | [`refused-script-holds-nodes-five-minutes`](refused-script-holds-nodes-five-minutes.md) | `sbatch` from a directory under `/treecache` held its nodes for five minutes |
+| fixed | [`mpirun-from-cached-directory-hangs`](mpirun-from-cached-directory-hangs.md) | `mpirun` from a directory under `/treecache` hung for two minutes |
+| fixed | [`frozen-link-freezes-results`](frozen-link-freezes-results.md) | A linked directory of results was frozen |
+| fixed | [`frozen-link-hides-named-input`](frozen-link-hides-named-input.md) | Input that `--path` named was frozen, if the code linked to a part of it |
+| fixed | [`frozen-link-to-output-blocks-submit`](frozen-link-to-output-blocks-submit.md) | A link to results that were being written kept a job from being submitted |
+| fixed | [`linked-script-imports-live-neighbours`](linked-script-imports-live-neighbours.md) | A frozen script that is a symlink imported live modules |
+| fixed | [`unused-library-fails-frozen-job`](unused-library-fails-frozen-job.md) | A frozen job failed for a library that it never loads |
+| fixed | [`frozen-link-in-place-dangles`](frozen-link-in-place-dangles.md) | With no installation, a frozen symlink in place led nowhere |
+| fixed | [`linked-results-list-removed-runs`](linked-results-list-removed-runs.md) | Runs that were removed from a linked directory of results came back |
+| fixed | [`moved-linked-data-looks-missing`](moved-linked-data-looks-missing.md) | Linked data that had been moved looked missing |
+| fixed | [`linked-output-with-script-is-read-only`](linked-output-with-script-is-read-only.md) | A frozen job could not write to its linked directory of results |
+| fixed | [`snapshot-pattern-argument-reads-live`](snapshot-pattern-argument-reads-live.md) | By the prefix alone, `./data/*.txt` read a saved data set from live storage |
+| fixed | [`snapshot-list-argument-mixes-versions`](snapshot-list-argument-mixes-versions.md) | By the prefix alone, `--train=DIR/a,DIR/b` gave one file as saved and the other live |
+| refused | [`snapshot-variable-behind-wrapper-is-live`](snapshot-variable-behind-wrapper-is-live.md) | By the prefix alone, a variable with a saved data set's path led to live files |
+| fixed | [`upgrade-after-old-start-gives-second-view`](upgrade-after-old-start-gives-second-view.md) | After an early build's `start`, an upgraded `run` started a second cache |
+| fixed | [`cache-keeps-disk-from-output`](cache-keeps-disk-from-output.md) | The cache kept input that was read once, and the job's output found no room |
+| fixed | [`cache-memory-flag-fills-disk`](cache-memory-flag-fills-disk.md) | With `--cache-memory` alone, the cache filled a small disk |
+| fixed | [`cache-uses-up-local-quota`](cache-uses-up-local-quota.md) | The cache used up the user's quota on the local disk |
+| fixed | [`cache-file-lands-on-shared-storage`](cache-file-lands-on-shared-storage.md) | The cache took shared storage for a local disk |
+| fixed | [`damaged-ledger-hides-file`](damaged-ledger-hides-file.md) | One flipped bit in the root node's ledger made a file "not found" on every node |
+| fixed | [`short-ledger-keeps-node-down`](short-ledger-keeps-node-down.md) | A node whose ledger was cut short never served again |
+| fixed | [`restart-removes-siblings-ledger`](restart-removes-siblings-ledger.md) | A host that started again removed its other nodes' ledgers |
+| fixed | [`hidden-process-writes-through-symlink`](hidden-process-writes-through-symlink.md) | A program that `/proc` hides left the prefix by a symlink, and wrote to storage |
+| fixed | [`core-large-heap-leaves-prefix-by-symlink`](core-large-heap-leaves-prefix-by-symlink.md) | A rank with a heap of over 4 GiB left the prefix by a symlink |
+| fixed | [`empty-lock-file-grants-lock`](empty-lock-file-grants-lock.md) | A rank got a shared lock on an empty lock file that a writer held |
+| fixed | [`sqlite-reader-passes-writers-lock`](sqlite-reader-passes-writers-lock.md) | An SQLite reader got its lock though a writer held the database |
+| fixed | [`neighbours-write-empties-cache-under-quota`](neighbours-write-empties-cache-under-quota.md) | Under a quota, another user's files emptied the cache |
+| fixed | [`sizeless-ram-disk-loses-cache`](sizeless-ram-disk-loses-cache.md) | On ramfs the cache took its disk for full |
+| fixed | [`disk-stall-ends-securing`](disk-stall-ends-securing.md) | A short stall of the local disk kept a job from ever securing its environment |
+| fixed | [`address-limit-step-runs-in-tmp`](address-limit-step-runs-in-tmp.md) | Under an address limit below 2 GiB, a step that was meant for the cache ran in `/tmp` |
+| fixed | [`suspended-job-in-read-cancels-urgent-job`](suspended-job-in-read-cancels-urgent-job.md) | An urgent job was cancelled if the job that it preempted was waiting for storage |
+| fixed | [`scan-makes-storage-look-missing`](scan-makes-storage-look-missing.md) | After a `du`, storage that the root node lacked looked missing, and the job exited 0 |
+| fixed | [`long-name-looks-missing`](long-name-looks-missing.md) | A name of over 255 bytes looked missing unless its directory had been listed, and the job exited 0 |
+| fixed | [`long-link-looks-missing`](long-link-looks-missing.md) | A symlink whose target was too long with the prefix looked missing, and the job exited 0 |
+| fixed | [`scan-makes-held-directory-stale`](scan-makes-held-directory-stale.md) | After a `du`, directories that the job had fetched gave `ESTALE` in a huge directory |
+| fixed | [`scan-hides-own-copies`](scan-hides-own-copies.md) | After a scan, a node with no root could not read files that it had cached |
+| fixed | [`stat-of-kept-file-is-stale`](stat-of-kept-file-is-stale.md) | Files that the job still had gave `ESTALE` if their copy took over a second |
+| fixed | [`paused-holder-makes-file-stale`](paused-holder-makes-file-stale.md) | A 4 s pause of one node made cached files stale for good, if they had changed on storage |
+| fixed | [`many-files-forget-hard-links`](many-files-forget-hard-links.md) | Beyond 65,536 files, an unchanged small file gave `ESTALE` for another hard link's directory |
+| fixed | [`new-mount-process-forgets-hard-links`](new-mount-process-forgets-hard-links.md) | After the mount process was replaced, an open file gave `ESTALE` for another hard link's directory |
+| fixed | [`thread-reserve-too-small-on-wide-node`](thread-reserve-too-small-on-wide-node.md) | On 32 cores, the mount process crashed for lack of threads, though a rank was stopped at its lowered limit |
+| fixed | [`job-runs-colleagues-record`](job-runs-colleagues-record.md) | A colleague could make a job run their code, if `TREECACHE_MEMORY` was in a project's directory |
+| fixed | [`submit-deletes-files-behind-strangers-link`](submit-deletes-files-behind-strangers-link.md) | Another user's symlink made `treecache submit` delete the user's own files |
+| fixed | [`paused-submit-prunes-needed-version`](paused-submit-prunes-needed-version.md) | A paused submission pruned the version that a waiting job needed |
+| fixed | [`moved-pbs-job-loses-its-freeze`](moved-pbs-job-loses-its-freeze.md) | A job that PBS moved to another server lost its record |
+| fixed | [`purged-store-blocks-submit`](purged-store-blocks-submit.md) | After a purge of the store, every `treecache submit` failed |
+| fixed | [`het-job-loses-freeze-with-comment`](het-job-loses-freeze-with-comment.md) | A frozen heterogeneous job that replaced its comment ran live code |
+| fixed | [`slow-controller-unfreezes-job`](slow-controller-unfreezes-job.md) | A frozen job ran live code while Slurm's controller was silent |
+| fixed | [`run-by-ssh-ignores-freeze`](run-by-ssh-ignores-freeze.md) | In a frozen job, `ssh NODE treecache run` served live code |
+| fixed | [`overlapping-submits-swap-snapshots`](overlapping-submits-swap-snapshots.md) | Of two overlapping submissions, one got the other's snapshot |
+| fixed | [`submit-drops-users-flux-files`](submit-drops-users-flux-files.md) | `treecache submit --software` dropped the user's own `flux-*.out` |
+| fixed | [`own-job-log-blocks-submit`](own-job-log-blocks-submit.md) | A running job's `--output` file made `treecache submit --software .` fail |
+| fixed | [`moved-cache-fails-queued-jobs`](moved-cache-fails-queued-jobs.md) | Moving `~/.cache` and leaving a symlink failed the frozen jobs that were waiting |
+| fixed | [`first-frozen-job-lost-on-nfs`](first-frozen-job-lost-on-nfs.md) | On NFS, a user's first frozen job failed as lost |
+| fixed | [`failed-squeue-unfreezes-job`](failed-squeue-unfreezes-job.md) | If `squeue` timed out just after `sbatch`, a job that later set its comment ran live code |
+| fixed | [`quiet-script-hides-cluster`](quiet-script-hides-cluster.md) | A script with `#SBATCH --quiet` hid its `--clusters` from `treecache submit` |
+| refused | [`long-comment-fails-after-save`](long-comment-fails-after-save.md) | A job with a long comment was refused only after the whole save |
+| fixed | [`submit-empties-generated-script`](submit-empties-generated-script.md) | `treecache submit -- sbatch <(...)` failed with "Batch script is empty" |
+| fixed | [`rank-cannot-submit-frozen-job`](rank-cannot-submit-frozen-job.md) | `treecache submit` failed in a rank of a frozen job |
+| fixed | [`new-pyc-fails-submit`](new-pyc-fails-submit.md) | `treecache submit` submitted nothing if a Python wrote a `.pyc` during the save |
+| fixed | [`old-snapshot-keeps-locked-file`](old-snapshot-keeps-locked-file.md) | Saving again kept a half-written file from an earlier release's snapshot |
+| fixed | [`submit-dotdot-after-symlink`](submit-dotdot-after-symlink.md) | `treecache submit` took `..` from a working directory's symlink |
+| refused | [`frozen-job-on-shared-node-runs-live`](frozen-job-on-shared-node-runs-live.md) | At a site, a frozen job's plain `srun` ran live code under `/treecache` |
+| fixed | [`submit-hides-schedulers-error`](submit-hides-schedulers-error.md) | `treecache submit` exited with no message if `scontrol` or `qstat` failed |
+| fixed | [`memory-used-by-path`](memory-used-by-path.md) | A job wrote to its launch memory, and read its own segments back, by an unchecked path |
+| fixed | [`task-run-exits-0-after-agent-dies`](task-run-exits-0-after-agent-dies.md) | After `start`, a `run` on another node exited 0 though its rank had lost its mount |
+| fixed | [`later-task-starts-second-cache`](later-task-starts-second-cache.md) | After `start`, a `run` on a node whose cache had died started a second cache |
+| fixed | [`task-with-few-variables-gets-second-view`](task-with-few-variables-gets-second-view.md) | A `run` under `srun --export=LIST` started a second cache beside that of `start` |
+| fixed | [`rebooted-host-stays-down-for-runs`](rebooted-host-stays-down-for-runs.md) | After `start`, runs exited 0 though a rebooted host had no cache |
+| fixed | [`plain-errors-rank-loses-cache`](plain-errors-rank-loses-cache.md) | The cache was removed under a rank that had `TREECACHE_PLAIN_ERRORS=1` |
+| fixed | [`rank-starts-as-cache-ends`](rank-starts-as-cache-ends.md) | A wrapped rank that started as its launch ended found no files |
+| fixed | [`cache-never-ends-after-earlier-start`](cache-never-ends-after-earlier-start.md) | After `start` and `stop` in one shell, an interrupted launch never ended its cache |
+| fixed | [`run-fails-when-two-idle-nodes-go`](run-fails-when-two-idle-nodes-go.md) | After `start`, right runs failed if two idle nodes went down seconds apart |
+| fixed | [`site-job-fails-for-finished-node`](site-job-fails-for-finished-node.md) | At a site, a right job failed for a node that went down after its ranks had ended |
+| fixed | [`job-fails-after-signal-ends-its-ssh`](job-fails-after-signal-ends-its-ssh.md) | After a signal had ended its `ssh` connections, a right job failed with "was up without its cache" |
+| fixed | [`signal-costs-leftover-rank-its-cache`](signal-costs-leftover-rank-its-cache.md) | After a signal to a PBS job, a rank that the command left running lost its cache |
+| fixed | [`preempted-job-loses-files`](preempted-job-loses-files.md) | With `PreemptMode=SUSPEND`, an urgent job made the preempted job's files look missing |
+| fixed | [`ssh-command-meets-job-end`](ssh-command-meets-job-end.md) | At a site, a command that came by `ssh` was denied unchanged files as the job ended |
+| fixed | [`stopped-view-closes-storage`](stopped-view-closes-storage.md) | If `treecache-view` was stopped during a job, later jobs found nothing under `/treecache` |
+| fixed | [`idle-shell-makes-df-start-cache`](idle-shell-makes-df-start-cache.md) | If a process sat in `/treecache`, a job's `df` started its cache |
+| fixed | [`aliased-host-ends-cache-after-signal`](aliased-host-ends-cache-after-signal.md) | If the host file had another name for the launcher's host, a signal ended the whole cache |
+| fixed | [`slow-suspend-gives-node-live-view`](slow-suspend-gives-node-live-view.md) | If a preempted job was slow to suspend, one node of the urgent job read live storage |
+| fixed | [`sigterm-fails-later-tasks`](sigterm-fails-later-tasks.md) | After SIGTERM to a PBS job, each task on another node waited 30 s and failed |
+| fixed | [`unrelated-step-refused-under-salloc`](unrelated-step-refused-under-salloc.md) | Under `salloc`, a step was refused because an unrelated step on its node had a cache |
+| fixed | [`reused-port-revives-stopped-cache`](reused-port-revives-stopped-cache.md) | With `--port`, a cache that was stopped was taken for running |
+| fixed | [`script-variable-loses-output`](script-variable-loses-output.md) | By the prefix alone, a shell script lost output that it named from an input variable |
+| refused | [`name-beside-saved-tree-gains-prefix`](name-beside-saved-tree-gains-prefix.md) | An output path such as `data,lr=0.1.txt`, beside a saved tree, gained the prefix |
+| fixed | [`pattern-argument-refuses-launch`](pattern-argument-refuses-launch.md) | A pattern such as `*/*.jpg` refused a launch beside a saved venv |
+| fixed | [`mpirun-subset-of-hostfile-refused`](mpirun-subset-of-hostfile-refused.md) | `mpirun -H` was refused for the other machines of its host file |
+| refused | [`tilde-or-url-argument-reads-live`](tilde-or-url-argument-reads-live.md) | By the prefix alone, `--data=~/data/f`, a URL or JSON read live storage |

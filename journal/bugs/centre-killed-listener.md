@@ -1,6 +1,6 @@
 # At a centre, some kills of a host's listener still fail a job, or go unnoticed
 
-Case: `centre-killed-listener`. Section: 10. Status: limit.
+Case: `centre-killed-listener`. Section: 10. Status: open.
 
 **Found by** an independent tester (a model) of a centre's installation, and its developer (a model).
 

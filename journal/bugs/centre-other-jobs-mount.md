@@ -1,6 +1,6 @@
 # At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed
 
-Case: `centre-other-jobs-mount`. Section: 6. Status: limit.
+Case: `centre-other-jobs-mount`. Section: 6. Status: open.
 
 **Found by** an independent tester (a model) of a centre's installation.
 

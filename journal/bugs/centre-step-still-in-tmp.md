@@ -1,6 +1,6 @@
 # At a centre, a step whose `srun` has its own `--prolog` still starts in `/tmp`
 
-Case: `centre-step-still-in-tmp`. Section: 6. Status: limit.
+Case: `centre-step-still-in-tmp`. Section: 6. Status: open.
 
 **Found by** the developer (a model) of the `SrunProlog`.
 

@@ -1,5 +1,5 @@
 # On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second
-Case: `core-huge-directory-one-lookup-at-a-time`. Group: `later`. Status: limit.
+Case: `core-huge-directory-one-lookup-at-a-time`. Group: `later`. Status: open.
 
 **Found by** an independent tester (a model), whose note follows.
 

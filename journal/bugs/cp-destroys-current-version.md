@@ -1,5 +1,5 @@
 # The superuser's `cp backup FILE` overwrites the current version
-Case: `cp-destroys-current-version`. Group: `kept`. Status: limit.
+Case: `cp-destroys-current-version`. Group: `kept`. Status: open.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,6 +1,6 @@
 # Half a second of errors above a tree in place runs other code, and the job can exit 0
 
-Case: `inplace_outage_other_code`. Section: 12. Status: limit.
+Case: `inplace_outage_other_code`. Section: 12. Status: open.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 

@@ -1,6 +1,6 @@
 # A tree in place is swapped, and ranks read its new bytes before they are killed
 
-Case: `inplace_swap_race`. Section: 12. Status: limit.
+Case: `inplace_swap_race`. Section: 12. Status: open.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 

@@ -13,3 +13,6 @@ Case: `job-end-elects-a-root`. Status: fixed.
 **Cost.** The root's host can end up to 2 s later.
 
 **Test.** That same test, unchanged but for what it prints: a failed count now shows each host's share.
+It then passed 20 runs in a row on a busy machine.
+
+**At 200 hosts,** each a network namespace under `treecache run --hosts`, with slow storage and prefetches under way: no other host became the root in three jobs, and nothing was fetched twice in eight. The old code was not run there.

@@ -1,6 +1,6 @@
 # A killed cache process costs its node's ranks their tree in place, on some FUSE storage
 
-Case: `killed-cache-loses-bind`. Section: 13. Status: limit.
+Case: `killed-cache-loses-bind`. Section: 13. Status: open.
 
 **Found by** [an independent check](../third-independent-check.md) (a model). The stand-in was then changed, and not the product. `standin mount --fail-killed` brings the old answer back.
 

@@ -1,6 +1,6 @@
 # A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0
 
-Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: limit.
+Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: open.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 

@@ -1,5 +1,5 @@
 # Where each step has its own mount namespace, a rank's own plain `srun` finds no input, and the job exits 0
-Case: `rank-srun-private-tmp-finds-no-input`. Group: `past-the-cache`. Status: limit.
+Case: `rank-srun-private-tmp-finds-no-input`. Group: `past-the-cache`. Status: open.
 
 **Found by** the developer (a model) who refused [scripts there](user-private-tmp-plain-srun-finds-no-input.md), of which it is the rest.
 

@@ -1,5 +1,5 @@
 # Ranks that start alike, and later all want different files of their software, get `EIO`
-Case: `ranks-part-ways-late`. Status: limit.
+Case: `ranks-part-ways-late`. Status: open.
 
 **Found by** the author of [waves](../waves.md).
 

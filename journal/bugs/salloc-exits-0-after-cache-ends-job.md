@@ -1,5 +1,5 @@
 # `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step
-Case: `salloc-exits-0-after-cache-ends-job`. Group: `verdict`. Status: limit.
+Case: `salloc-exits-0-after-cache-ends-job`. Group: `verdict`. Status: open.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,6 +1,6 @@
 # Behind `env` or `timeout`, a cached script still runs under the name `python`
 
-Case: `script-behind-env-loses-its-name`. Section: 7. Status: limit.
+Case: `script-behind-env-loses-its-name`. Section: 7. Status: open.
 
 **Found by** the developer (a model) who fixed [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md).
 

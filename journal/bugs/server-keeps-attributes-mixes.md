@@ -1,5 +1,5 @@
 # On a server of an unknown type that answers a forced stat from its own cache, a rank reads old and new bytes
-Case: `server-keeps-attributes-mixes`. Group: `weak-proof`. Status: limit.
+Case: `server-keeps-attributes-mixes`. Group: `weak-proof`. Status: open.
 
 **Found by** an independent tester (a model), with a mock of DAOS dfuse.
 

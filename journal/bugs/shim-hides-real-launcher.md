@@ -1,5 +1,5 @@
 # In a script, a search of `PATH` for a launcher finds the shim, and not the real file
-Case: `shim-hides-real-launcher`. Section: 5. Status: limit.
+Case: `shim-hides-real-launcher`. Section: 5. Status: open.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 

@@ -1,6 +1,6 @@
 # A read that fails part-way is short, with no error
 
-Case: `short_read`. Section: 12. Status: limit.
+Case: `short_read`. Section: 12. Status: open.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 

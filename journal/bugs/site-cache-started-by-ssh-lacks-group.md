@@ -1,5 +1,5 @@
 # A site's cache that only `ssh` has started can lack a group of the job's later steps
-Case: `site-cache-started-by-ssh-lacks-group`. Group: `site-view`. Status: limit.
+Case: `site-cache-started-by-ssh-lacks-group`. Group: `site-view`. Status: open.
 
 **Found by** the developer (a model) who [refused the other cases](site-cache-lacks-jobs-groups.md).
 

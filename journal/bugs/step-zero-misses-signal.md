@@ -1,6 +1,6 @@
 # `scancel --signal JOB.0` reaches the cache's step, and not the ranks
 
-Case: `step-zero-misses-signal`. Status: limit.
+Case: `step-zero-misses-signal`. Status: open.
 
 **How it showed.** A script asked its first step for a checkpoint by that step's number. No rank got the signal, and the job exited 0.
 

@@ -1,5 +1,5 @@
 # Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories
-Case: `swap-with-marker-before-any-subdirectory`. Group: `weak-proof`. Status: limit.
+Case: `swap-with-marker-before-any-subdirectory`. Group: `weak-proof`. Status: open.
 
 **Found by** the author of [the fix](swap-then-marker-mixes-again.md) that leaves it.
 

@@ -1,5 +1,5 @@
 # A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions
-Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: limit.
+Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: open.
 
 **Found by** the author of that fix.
 

@@ -1,6 +1,6 @@
 # An `srun` that `run` does not see can wait for as long as the cache runs
 
-Case: `unseen-srun-waits-for-cache`. Section: 9. Status: limit.
+Case: `unseen-srun-waits-for-cache`. Section: 9. Status: open.
 
 **Found by** trying other ways to call `srun`, after the README's line had been mended for Slurm 24.05.
 

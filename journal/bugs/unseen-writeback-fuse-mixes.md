@@ -1,5 +1,5 @@
 # On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes
-Case: `unseen-writeback-fuse-mixes`. Group: `weak-proof`. Status: limit.
+Case: `unseen-writeback-fuse-mixes`. Group: `weak-proof`. Status: open.
 
 **Found by** an independent tester (a model).
 

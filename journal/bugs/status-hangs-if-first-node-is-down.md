@@ -1,0 +1,13 @@
+# `status --job` hangs if the job's first node is down
+
+Case: `status-hangs-if-first-node-is-down`. Status: open, with no attempt yet.
+
+**Found by** an independent tester (a model), whose note follows. Its fix is only a suggestion.
+
+- **Kind:** needless error (an ordinary fault).
+- **Promise:** O7 with S5: it works from any machine, and a lost node only delays the others.
+- **How it shows:** n1 of three is cut off. On n2, status says "2 of 3 nodes up". On the login node it gives no answer in 40 s (60 s by hand): it waits for `ssh`. That is just when staff would ask.
+- **Runs:** 3 of 3 for each form, at 8b7be746. Script: `status-hangs-if-first-node-is-down.sh`.
+- **Control:** n3 is cut off.
+- **Cause:** `askFirstHost` (cmd/treecache/status_job.go) tries only the first host, with no time limit.
+- **Suggested fix (untried):** Ask a few hosts, each with a limit of some seconds, and take the first answer.
