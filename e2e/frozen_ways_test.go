@@ -112,20 +112,22 @@ func TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed(t *testing.T) {
 touch ~/runs/{plot.py,{a,b,c}/{train.py,log}} ~/sets/a/{,part/}download.sh ~/common/parts/__init__.py
 edit() { echo "v = $1" | tee ~/common/{nets/net,loss,unused}.py ~/kit/__init__.py >~/tools/tool.py; echo $1 | tee ~/{runs/a/n,sets/a/part/n} >~/kit/n; }
 edit 1; ln -s ~/runs ~/tools ~/kit ~/common/train.py src; ln -s ~/sets/a src/data; ln -s a ~/runs/latest; echo 22 >~/runs/b/n; truncate -s 2G ~/sets/a/huge
+mkdir -p $packages/tracker ~/common/tracker/{kept,gone}; touch $packages/tracker/__init__.py ~/common/tracker/{kept,gone}/train.py
 echo 'from nets import net' >~/common/model.py; echo 'import loss' >~/common/parts/__init__.py
 cat >~/common/train.py <<'END'
-import os, sys, model, parts
+import os, sys, model, parts, tracker
 here = os.path.dirname(__file__); sys.path.append(here)
 from tools import tool
 print(model.net.v, parts.loss.v, tool.v, *(open(f"{here}/{n}/n").read().strip() for n in ("kit", "runs/a", "runs/latest", "data/part")))
 print(*sorted(os.listdir(here + "/runs")))
+assert os.listdir(os.path.dirname(os.path.realpath(model.__file__)) + "/tracker") == ["kept"]
 END
 echo 'import os, kit; from tools import tool; print(kit.v, tool.v); open(os.path.dirname(__file__) + "/runs/a/new", "w")' >src/write.py
 (while [ ! -e ~/stop ]; do echo >>~/runs/a/log; sleep 0.05; done) &
 held a --software . --software ~/tools <<<'try --path ~/sets --in-place ~/tools -- srun python src/train.py'
 held b --software src --software ~/tools <<<'try --in-place src -- srun python src/write.py'
 held c --software src <<<'try --in-place src -- srun python src/write.py'
-touch ~/stop; wait; edit 22; ln -sfn b ~/runs/latest; rm -r ~/runs/c; mv ~/sets/a/part ~/moved; ln -s ~/moved ~/sets/a/part
+touch ~/stop; wait; edit 22; ln -sfn b ~/runs/latest; rm -r ~/runs/c ~/common/tracker/gone; mv ~/sets/a/part ~/moved; ln -s ~/moved ~/sets/a/part
 release`)
 	assert.Equal(t, "1 1 1 1 22 22 22\na b latest plot.py\n1 1\n1 22\n", c.stdout, c.stderr)
 	assert.Equal(t, 1, strings.Count(c.stderr, "add --software /shared/fs/me/tools\n"), c.stderr)

@@ -298,3 +298,4 @@ These mechanisms are gone, and these checks were of code that has been replaced.
 | [one-word](one-word.md) | When may a run pass, and in what order does a job end? | |
 | [no-gap](no-gap.md) | How do mounts under `/treecache` change hands? | |
 | [changed-behind-silence](changed-behind-silence.md) | What if a file has changed, and a node that may have it is silent? | |
+| [fixes-that-broke](fixes-that-broke.md) | What did testers find in these fixes, and do the promises still hold? | |

@@ -100,7 +100,7 @@ func (m Relocation) MissedBy(command, environ []string, p Program, workDir strin
 	for i, word := range command {
 		switch {
 		case i < p.At, strings.Contains(word, PrefixMark) && (i == p.At || i == p.Script):
-		case p.Shell && entersPrefix.MatchString(word): // so its relative paths start elsewhere
+		case p.Shell && worksUnderPrefix(word): // so its relative paths start elsewhere
 			paths = append(paths, slices.DeleteFunc(PathsIn(word, workDir, m.Saved), func(path string) bool { return !filepath.IsAbs(path) })...)
 		case p.File != "" && i == p.At:
 			if !inEnvironment || p.Interpreter != "" {

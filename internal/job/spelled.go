@@ -24,8 +24,16 @@ const pathEnds = " \t\n:,;)]}<>|\"'"
 // afterName matches what shows that a name has ended, though it could hold one of pathEnds: the end of the word, of a quotation or of brackets, another path or an option.
 var afterName = regexp.MustCompile(`^(?:["')\]}]+(?:$|[\s:,;])|[\s:,;<>|]*$|[\s:,;<>|]+["']?(?:/|\.\.?/|file://|` + regexp.QuoteMeta(PrefixMark) + `)|\s+--?[A-Za-z])`)
 
-// entersPrefix matches a shell's change of directory to one under the prefix.
-var entersPrefix = regexp.MustCompile(`\bcd\s+["']?(?:` + regexp.QuoteMeta(PrefixMark) + `|\$\{?` + PrefixVariable + `)`)
+// entersPrefix matches a shell's line that begins by changing to a directory under the prefix, and changesDir any such change.
+var (
+	entersPrefix = regexp.MustCompile(`^\s*cd\s+["']?(?:` + regexp.QuoteMeta(PrefixMark) + `|\$\{?` + PrefixVariable + `)`)
+	changesDir   = regexp.MustCompile(`\b(?:cd|pushd|popd)\b`)
+)
+
+// worksUnderPrefix reports whether all of a shell's line runs in a directory under the prefix.
+func worksUnderPrefix(line string) bool {
+	return entersPrefix.MatchString(line) && len(changesDir.FindAllString(line, 2)) == 1
+}
 
 // Spelled returns the absolute path that a word plainly is, or "".
 func Spelled(workDir, word string) string {

@@ -62,6 +62,7 @@ func TestAShellThatEntersThePrefixMayNameASavedTreeFromThere(t *testing.T) {
 	m := Relocation{Saved: []string{"/w/data"}, Trees: []Tree{{Path: "/w/data"}}}
 	for line, want := range map[string]string{
 		"cd {treecache}/w && cat ./data/f": "", `cd "$TREECACHE_PREFIX/w"; cat ./data/f`: "", "cd {treecache}/w && cat /w/data/f": "/w/data/f", "cat ./data/f": "./data/f",
+		"(cd {treecache}/w && ls); cat ./data/f": "./data/f", "cat ./data/f; cd {treecache}/w": "./data/f", "cd {treecache}/w; cd -; cat ./data/f": "./data/f",
 	} {
 		missed, _ := m.MissedBy([]string{"sh", "-c", line}, nil, Program{File: "/bin/sh", Shell: true}, "/w")
 		assert.Equal(t, want, missed, line)

@@ -1063,8 +1063,11 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`salloc-on-other-cluster-is-refused`](salloc-on-other-cluster-is-refused.md) | Under `salloc --clusters=OTHER`, plain `srun` works, but `treecache run -- srun` fails with "Invalid job id" |
 | open | [`remote-shell-keeps-quotes`](remote-shell-keeps-quotes.md) | A quoted option in site.conf's `remote-shell` passes `doctor`, and fails every launch that uses it |
 | open | [`core-killed-mount-process-eio-exits-0`](core-killed-mount-process-eio-exits-0.md) | A mount process that is killed in mid-copy gives a rank EIO, and the job exits 0 |
+| open | [`editable-project-with-test-py-refused`](editable-project-with-test-py-refused.md) | A frozen `pip install -e .` project with a `test.py`, or beside a second editable project, is refused when its job starts |
+| open | [`preload-keeps-passing-lock`](preload-keeps-passing-lock.md) | A lock that is held only while `--preload` passes makes an unchanged SQLite database unusable for the job |
 | open | [`root-lost-after-hold-gives-eio`](root-lost-after-hold-gives-eio.md) | On slow links, losing the root node just after the hold gives EIO on healthy nodes |
 | open | [`status-hangs-if-first-node-is-down`](status-hangs-if-first-node-is-down.md) | `status --job` hangs if the job's first node is down |
+| open | [`wrapper-refused-for-unused-variable`](wrapper-refused-for-unused-variable.md) | By the prefix alone, any shell rank is refused if an exported variable names the data set, even with `{treecache}$DATA` |
 
 ### Ended
 
@@ -1098,6 +1101,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`snapshot-job-panics`](snapshot-job-panics.md) | The root node panicked every two minutes in a job with a snapshot, and no test noticed |
 | fixed | [`table-misjudges-three-file-systems`](table-misjudges-three-file-systems.md) | The table of file systems misjudged BeeGFS, OrangeFS and CephFS |
 | fixed | [`hold-skips-input-below-software`](hold-skips-input-below-software.md) | With `--software . --path data`, the input was never preloaded |
+| fixed | [`linked-script-import-revives-runs`](linked-script-import-revives-runs.md) | `import wandb` in a linked script froze the runs beside it |
+| fixed | [`cd-into-prefix-hides-live-path`](cd-into-prefix-hides-live-path.md) | One `cd {treecache}` let all of a line's relative paths read a saved tree live |
 | fixed | [`socket-through-link-in-place-fails`](socket-through-link-in-place-fails.md) | An ordinary process could not bind, connect or watch through a symlink in a directory in place |
 | fixed | [`cached-database-needs-storage`](cached-database-needs-storage.md) | A preloaded SQLite database could not be queried while storage stalled |
 | fixed | [`frozen-editable-child-runs-live`](frozen-editable-child-runs-live.md) | A child of a frozen job imported the live editable project |

@@ -83,6 +83,8 @@ func (s *Survey) Parts(r Reach) (_ []Part, unfrozen []string, _ error) {
 			next = filesIn(end, func(e fs.DirEntry) bool { return e.Type() == fs.ModeSymlink })
 			whole, ofEnvironment[end] = append(whole, end), inEnvironment
 			groups[group] = append(groups[group], end)
+		case info.IsDir() && filepath.Dir(l.path) == l.beside && !isPackage(end) && s.hasPackage(filepath.Base(l.path)): // which Python takes instead
+			continue
 		case info.IsDir() && l.path == end && !isEnvironment(end) && holdsCode(end, nearTop): // no link leads here, but a script's import
 			next, taken = mayBeCodeIn(end), size{}
 		case info.IsDir() && holdsCode(end, atTop):
@@ -125,6 +127,14 @@ func (s *Survey) Parts(r Reach) (_ []Part, unfrozen []string, _ error) {
 	}
 	unfrozen = slices.DeleteFunc(unfrozen, func(dir string) bool { return job.WithinAny(dir, whole) })
 	return partsOf(groups, whole), job.Outermost(unfrozen), nil
+}
+
+// hasPackage reports whether a frozen environment has a regular package of that name.
+func (s *Survey) hasPackage(name string) bool {
+	return slices.ContainsFunc(s.environment, func(env string) bool {
+		found, _ := fs.Glob(os.DirFS(env), "lib/python*/site-packages/"+name+"/__init__.py") // a module's name is no pattern
+		return len(found) > 0
+	})
 }
 
 // groupOf returns the highest directory that holds end and not link, and from which a save can list its way down.

@@ -1,0 +1,40 @@
+# What testers found in the fixes of wrong answers
+
+Six independent testers (models) each read a part of the fixes after a7cbcbe9, and tried to break it with that release beside it.
+
+| the fixes of | finds | right at a7cbcbe9 |
+|---|---|---|
+| the disk's budget, holes, inode numbers, short reads | 7 | 4 |
+| `submit` and frozen jobs | 11 | 8 |
+| a job's end, a site's mounts, the ledger, securing | 4 | 4 |
+| arguments that name a snapshot, locks, symlinks in place | 8 | 7 |
+| the second fixes of frozen jobs, and a site's hooks | 9 | 8 |
+| the third fixes | 5 | 4 |
+
+**Where they lay.** Fixes that deleted or checked something held: the store, the ledger's checksums, securing's one walk. Most finds were in rules that guess what a word, a symlink or a directory is for.
+Freezing linked directories took three designs, and each was narrower than the last ([outline](outline.md)). Arguments that name a snapshot took two ([paths-in-words](paths-in-words.md)). Each later round still found more, so treat a new guess there as a likely bug.
+
+**Tests that are weaker.** The same testers read each test that was replaced. These lost something:
+
+- Two checks of `F_GETLK`, whose behaviour is gone ([readers-lock-is-not-shown](bugs/readers-lock-is-not-shown.md)).
+- A file on storage that compresses is no longer expected to have holes.
+- The frozen tests of linked directories now link a package, or name the directory. The test of a changed library no longer counts its messages.
+- `TestAHostThatCannotServeASnapshot...` accepts a refusal or a failure, by when the host reports. The bound on shells at a job's end rose from 32 to 544, with a tighter bound on time.
+- The test of half a quota no longer finds the quota itself.
+
+## The promises, at 49bea407
+
+One tester recorded clients' calls on five nodes, for 80 s each, under mixed faults and 96 changes to files.
+
+| launch | calls | faults |
+|---|---|---|
+| live | 260,567 | 33 |
+| from a snapshot | 180,249 | 34 |
+| with three readers | 277,127 | 37 |
+
+No byte was wrong, and no call was late. **The checker failed all three runs all the same:**
+
+- `F_GETLK` showed no other reader's lock, about 2,100 times. That is new, and open.
+- Directories showed later attributes, and an outage above a directory in place killed ranks. Those are older bugs.
+- Twice, a node that got SIGTERM under a rank with `TREECACHE_PLAIN_ERRORS=1` exited 1, where it had exited 0. Such a rank now counts as a rank ([one-word](one-word.md)).
+- Six deaths of `namespace-process` had no fault aimed at them. Those that the tester looked at followed the outage.
