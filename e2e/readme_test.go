@@ -89,7 +89,7 @@ count srun treecache run -q --in-place /shared/sw -- srun --mpi=pmix ./select_gp
 count mpirun treecache run -q --in-place /shared/sw -- mpirun --bind-to none ./select_gpu app
 END`, "work-on-storage")
 	assert.Equal(t, "36\n36\n36\n", c.stdout)
-	assert.Contains(t, c.file(t, "advice"), "\n  add the flags: --software . --software /shared/sw\n")
+	assert.Contains(t, c.file(t, "advice"), "\n  add the flags: --software . --in-place /shared/sw\n")
 	baseline := c.mostOfTheRest(t, "true")
 	assert.Greater(t, c.mostOfTheRest(t, "none"), baseline)
 	assert.Zero(t, c.mostOfTheRest(t, "srun"))
