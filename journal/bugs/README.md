@@ -1125,13 +1125,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`unchanged-conda-base-said-changed`](unchanged-conda-base-said-changed.md) | A job that froze conda's base was told that it had changed |
 | fixed | [`editable-project-stays-live`](editable-project-stays-live.md) | A frozen project that was installed with `pip install -e .` was imported live |
 | fixed | [`frozen-links-lead-to-live-packages`](frozen-links-lead-to-live-packages.md) | `treecache submit` did not freeze packages that are symlinks |
-| fixed | [`frozen-extension-loads-live-library`](frozen-extension-loads-live-library.md) | In a frozen environment, an extension that pip had compiled loaded the live libraries |
-| fixed | [`frozen-program-loads-live-library`](frozen-program-loads-live-library.md) | A frozen program loaded a live library if its RPATH named the frozen directory itself |
+| refused | [`frozen-extension-loads-live-library`](frozen-extension-loads-live-library.md) | In a frozen environment, an extension that pip had compiled loaded the live libraries |
+| refused | [`frozen-program-loads-live-library`](frozen-program-loads-live-library.md) | A frozen program loaded a live library if its RPATH named the frozen directory itself |
 | fixed | [`frozen-variable-keeps-live-entries`](frozen-variable-keeps-live-entries.md) | In a frozen job, only the first path of a list such as `LD_PRELOAD` was frozen |
-| fixed | [`uv-run-imports-live-code`](uv-run-imports-live-code.md) | A frozen job that started `python -m` through `uv run` imported the live code |
-| fixed | [`generated-script-imports-live-code`](generated-script-imports-live-code.md) | A script that the job wrote beside frozen code imported the live code |
-| fixed | [`unwrapped-launcher-runs-live-code`](unwrapped-launcher-runs-live-code.md) | A frozen job whose launcher could not be wrapped ran the live environment |
-| fixed | [`wrapper-line-leaves-own-code-uncached`](wrapper-line-leaves-own-code-uncached.md) | With the manual's line for a shell script, `--software .` cached nothing |
+| refused | [`uv-run-imports-live-code`](uv-run-imports-live-code.md) | A frozen job that started `python -m` through `uv run` imported the live code |
+| refused | [`generated-script-imports-live-code`](generated-script-imports-live-code.md) | A script that the job wrote beside frozen code imported the live code |
+| refused | [`unwrapped-launcher-runs-live-code`](unwrapped-launcher-runs-live-code.md) | A frozen job whose launcher could not be wrapped ran the live environment |
+| refused | [`wrapper-line-leaves-own-code-uncached`](wrapper-line-leaves-own-code-uncached.md) | With the manual's line for a shell script, `--software .` cached nothing |
 | fixed | [`readme-job-refused-with-own-build`](readme-job-refused-with-own-build.md) | At a site, the README's first job was refused if the user had built treecache |
 | fixed | [`parallel-frozen-steps-refused`](parallel-frozen-steps-refused.md) | At a site, only one of a frozen job's four parallel launches ran |
 | fixed | [`usual-pythonpath-line-refuses-frozen-job`](usual-pythonpath-line-refuses-frozen-job.md) | `export PYTHONPATH=$PWD:$PYTHONPATH` got a job with frozen code refused |

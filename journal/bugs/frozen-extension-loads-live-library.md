@@ -1,6 +1,6 @@
 # In a frozen environment, an extension that pip had compiled loaded the live libraries
 
-Case: `frozen-extension-loads-live-library`. Status: fixed.
+Case: `frozen-extension-loads-live-library`. Status: refused.
 
 **Found by** an independent tester (a model).
 

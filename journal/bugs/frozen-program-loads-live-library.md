@@ -1,6 +1,6 @@
 # A frozen program loaded a live library if its RPATH named the frozen directory itself
 
-Case: `frozen-program-loads-live-library`. Status: fixed.
+Case: `frozen-program-loads-live-library`. Status: refused.
 
 **Found by** an independent tester (a model).
 

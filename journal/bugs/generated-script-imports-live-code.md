@@ -1,6 +1,6 @@
 # A script that the job wrote beside frozen code imported the live code
 
-Case: `generated-script-imports-live-code`. Status: fixed.
+Case: `generated-script-imports-live-code`. Status: refused.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # A frozen job whose launcher could not be wrapped ran the live environment
 
-Case: `unwrapped-launcher-runs-live-code`. Status: fixed.
+Case: `unwrapped-launcher-runs-live-code`. Status: refused.
 
 **Found by** an independent tester (a model).
 

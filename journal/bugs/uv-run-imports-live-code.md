@@ -1,6 +1,6 @@
 # A frozen job that started `python -m` through `uv run` imported the live code
 
-Case: `uv-run-imports-live-code`. Status: fixed.
+Case: `uv-run-imports-live-code`. Status: refused.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # With the manual's line for a shell script, `--software .` cached nothing
 
-Case: `wrapper-line-leaves-own-code-uncached`. Status: fixed.
+Case: `wrapper-line-leaves-own-code-uncached`. Status: refused.
 
 **Found by** an independent tester (a model).
 
