@@ -1,8 +1,8 @@
 # A lock that is held only while `--preload` passes makes an unchanged SQLite database unusable for the job
 
-Case: `preload-keeps-passing-lock`. Status: open, with no attempt yet.
+Case: `preload-keeps-passing-lock`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. Its fix is only a suggestion.
+**Found by** an independent tester (a model), whose note follows.
 
 **Kind.** Regression of 132d86ec (right at a7cbcbe9); loud, but late. It takes another process with a lock at that moment.
 
@@ -16,4 +16,6 @@ Case: `preload-keeps-passing-lock`. Status: open, with no attempt yet.
 
 **Cause.** `root/database.go`: `testDatabaseLock` fetches the `KindLock` item, and a refusal is kept for the job as a success is. Securing shares this code (not run).
 
-**Suggested fix.** Keep only a success of the early test. After a refusal, leave the test to the rank's first lock, whose check of size and time already catches a commit.
+**Fix.** The early test is an item of its own. A rank's first lock takes its answer only if it found no writer, and otherwise tests storage again.
+
+**Test.** `TestAPreloadedDatabaseNeedsNoStorageForItsFirstLock`.
