@@ -19,6 +19,20 @@ func TestAProgramThatProcHidesNeverLeavesThePrefixByALink(t *testing.T) {
 	assert.Equal(t, "new\n", readText(t, backing, "data/f"))
 }
 
+func TestAProgramThatProcHidesFollowsALinkInPlaceAsItCame(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir -p tree/sub data; echo old >data/f; ln -s "+storage+"/data tree/sub/link")
+	local := t.TempDir()
+	shell(t, local, "install -m 111 /bin/bash hidden")
+	c := startCluster(t, 1, "--in-place", storage+"/tree")
+	out := treecache(t, "exec", "--dir", c.state, "--", local+"/hidden", "-c", `show() { read word <"$1"; echo $word; }
+		show "$1$0/link/f"; echo new >"$0/link/f"
+		for way in "$1" ""; do show "$way$0/link/f"; cd "$way$0"; show link/f; done`, storage+"/tree/sub", c.prefix(0))
+	assert.Equal(t, "old\nold\nold\nnew\nnew\n", out.stdout, out.stderr)
+	assert.Equal(t, "new\n", readText(t, backing, "data/f"))
+}
+
 func TestACallThatTheMountDoesNotKnowFollowsALinkInPlaceAsItCame(t *testing.T) {
 	t.Parallel()
 	const rank = `import ctypes, os, socket, sys

@@ -11,7 +11,7 @@ Case: `hidden-process-writes-through-symlink`. Status: fixed.
 **Fix.** A caller whose path cannot be learnt gets the link that stays under the prefix. That covers `io_uring_enter` too, but [no longer other calls that are not in `pathCalls`](socket-through-link-in-place-fails.md). A worker of `io_uring` shows the registers of whichever call its maker was in, so one with no stack counts as that. An open by such a worker read new bytes before, and old ones after, in one run each.
 A thread that waits for a core is no longer taken for a hidden one after 500 ms: the mount waits for it until the request's deadline.
 
-**Cost.** Such a caller gets that link even if it came by the ordinary path. It reads the snapshot through it, and a write gives `EROFS`.
+**Cost.** Such a caller gets that link even if it came by the ordinary path. It reads the snapshot through it, and a write gives `EROFS`. [That is fixed since](hidden-process-cannot-write-through-link.md).
 To fail the lookup instead would fail every venv in place whose `bin/python` is such a link. Separate inodes for the two mounts [would load a library twice](link-in-place-reached-indirectly.md).
 
 **Yama was not run,** since the tests' kernel lacks it. The nearest things were: a program of mode 711, the same with `hidepid=2`, and one that clears `PR_SET_DUMPABLE`. Each showed the bug before, and was right five times after.

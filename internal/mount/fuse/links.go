@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path"
 	"path/filepath"
@@ -178,14 +179,29 @@ func (fs *fileSystem) linkFor(w *deadline.Wait, child, plain view.Node) (seen vi
 	if !differs || !job.WithinAny(dir, fs.InPlace) {
 		return prefixed, true, nil
 	}
-	if came, err := fs.cameByPrefix(w.Caller, w.Name, w.OwnLeft()); came || err != nil {
+	switch came, err := fs.cameByPrefix(w.Caller, w.Name, w.OwnLeft()); {
+	case errors.Is(err, errHiddenCall):
+		return byEitherWay(dir, prefixed), false, nil
+	case came || err != nil:
 		return prefixed, false, err
 	}
 	return retargeted{child, child.Entry().Target, false}, false, nil
 }
 
+// byEitherWay returns a symlink in dir, as byPrefix has given it, for a caller whose way is hidden. It climbs just to the top,
+// which the kernel takes to be the prefix or "/" by the mount that the caller has come through.
+func byEitherWay(dir string, link view.Node) view.Node {
+	e := link.Entry()
+	if _, namesPrefix := job.CutSitePrefix(e.Target); namesPrefix || !e.Shared {
+		return link
+	}
+	to, _ := climb("/", e.Target)
+	return retargeted{link, strings.Repeat("../", strings.Count(strings.TrimSuffix(dir, "/"), "/")) + to[1:], false}
+}
+
+var errHiddenCall = errors.New("/proc does not show the caller's path")
+
 // cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
-// A caller whose call is hidden counts as having come by the prefix, since it must never leave that.
 func (fs *fileSystem) cameByPrefix(c procfs.Thread, name string, patience time.Duration) (bool, error) {
 	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
 		ours, _ := os.Readlink("/proc/self/ns/mnt")
@@ -200,7 +216,7 @@ func (fs *fileSystem) cameByPrefix(c procfs.Thread, name string, patience time.D
 		return false, err
 	}
 	if call == (procfs.PathCall{}) {
-		return true, nil
+		return false, errHiddenCall
 	}
 	entered, err := procfs.AwaitPaths(time.Until(end), func() procfs.PathCall {
 		return procfs.PathCall{Path: fs.enteredAt(c, call.Path), NewPath: fs.enteredAt(c, call.NewPath)}
