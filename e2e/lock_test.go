@@ -76,18 +76,53 @@ func TestAReaderGetsNoLockOnALockedFileThatASnapshotLeavesOut(t *testing.T) {
 func TestAPreloadedDatabaseNeedsNoStorageForItsFirstLock(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	shell(t, dir, `printf 'SQLite format 3\0' | tee small large.db >held; truncate -s 8K small held; head -c $(((3 << 20) - 16)) /dev/urandom >>large.db; sleep 0.1`)
+	shell(t, dir, `printf 'SQLite format 3\0' | tee small large.db passing >held; truncate -s 8K small held passing; head -c $(((3 << 20) - 16)) /dev/urandom >>large.db; sleep 0.1`)
 	writer, err := os.OpenFile(dir+"/held", os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer writer.Close()
 	require.NoError(t, unix.FcntlFlock(writer.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	passing, err := os.OpenFile(dir+"/passing", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer passing.Close()
+	require.NoError(t, unix.FcntlFlock(passing.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
 	c := startCluster(t, 2, "--preload", dir)
 	c.startRank(t, "true").wait(t).ok(t)
+	require.NoError(t, unix.FcntlFlock(passing.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
 	shell(t, dir, "echo new | tee -a small large.db")
 	for node := range 2 {
-		for name, want := range map[string]error{"small": nil, "large.db": nil, "held": unix.ESTALE} {
+		for name, want := range map[string]error{"small": nil, "large.db": nil, "passing": nil, "held": unix.ESTALE} {
 			fd := openFD(t, c.prefix(node)+dir+"/"+name)
 			assert.Equal(t, want, unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}), name)
 		}
+	}
+}
+
+func TestAReadersLockShowsAsOnStorageUntilItIsReleased(t *testing.T) {
+	t.Parallel()
+	const rank = `import fcntl, os, struct, sys
+from fcntl import F_GETLK, F_SETLK, F_OFD_GETLK, F_OFD_SETLK, F_RDLCK, F_WRLCK, F_UNLCK
+def call(fd, command, kind, start=0, length=0): return struct.unpack("hhqqi4x", fcntl.fcntl(fd, command, struct.pack("hhqqi4x", kind, 0, start, length, 0)))
+def in_child(do):
+    if not os.fork(): do(); os._exit(0)
+    os.wait()
+def show(start=0, length=0):
+    def ask():
+        kind, _, at, size, pid = call(os.open(sys.argv[1], 0), F_GETLK, F_WRLCK, start, length)
+        print("free" if kind == F_UNLCK else f"{at}+{size} {pid == os.getppid()}", flush=True)
+    in_child(ask)
+fd = os.open(sys.argv[1], 0)
+fcntl.flock(fd, fcntl.LOCK_SH); show()
+call(fd, F_SETLK, F_RDLCK, 10, 10); call(fd, F_SETLK, F_RDLCK, 20, 10); show(); show(30)
+print(call(fd, F_GETLK, F_WRLCK)[0] == F_UNLCK, flush=True)
+call(fd, F_SETLK, F_UNLCK, 15, 5); fcntl.flock(fd, fcntl.LOCK_UN); show(0, 20); show(15, 5); show(15)
+os.close(fd); show()
+in_child(lambda: call(os.open(sys.argv[1], 0), F_SETLK, F_RDLCK)); show()
+fd = os.open(sys.argv[1], 0); call(fd, F_OFD_SETLK, F_RDLCK); os.close(fd)
+print(call(os.open(sys.argv[1], 0), F_OFD_GETLK, F_WRLCK)[0] == F_UNLCK)`
+	const want = "free\n10+20 True\nfree\nTrue\n10+5 True\nfree\n20+10 True\nfree\nfree\nTrue\n"
+	dir := filesNamed(t, "f")
+	c := startCluster(t, 1, "--path", dir)
+	for _, prefix := range []string{"", c.prefix(0)} {
+		assert.Equal(t, want, treecache(t, "exec", "--dir", c.state, "--", systemPython, "-c", rank, prefix+dir+"/f").ok(t), prefix)
 	}
 }

@@ -250,7 +250,7 @@ func programs(_ *testing.T, top string) (seen []string) {
 // locks takes locks through two names of one file.
 func locks(t *testing.T, top string) []string {
 	a, b := openFD(t, top+"/hard/a"), openFD(t, top+"/hard/sub/c")
-	asked := unix.Flock_t{Type: unix.F_RDLCK}
+	asked := unix.Flock_t{Type: unix.F_WRLCK}
 	errs := []error{
 		unix.Flock(a, unix.LOCK_SH),
 		unix.Flock(b, unix.LOCK_SH|unix.LOCK_NB),

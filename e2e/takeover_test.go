@@ -44,7 +44,7 @@ assert before == [os.lstat(p) for p in (".", "data", "link")]
 assert os.readlink("link") == "er/new" and open("link").read() == "xxx"
 fcntl.flock(data, fcntl.LOCK_SH)
 assert os.path.samefile("data", "../hard")
-if lock(open("../hard"), fcntl.F_OFD_SETLK, fcntl.F_RDLCK) == fcntl.F_RDLCK: print("locked")`
+if lock(open("../hard"), fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_RDLCK: print("locked")`
 	top := writeTree(t, map[string]int{"deep/data": 8 << 20, "deep/mapped": 8 << 20, "deep/er/new": 3})
 	shell(t, top, "ln deep/data hard; ln -s er/new deep/link; mkdir many; cd many; seq 3000 | xargs touch; sleep 0.1")
 	snapshot := t.TempDir() + "/s"

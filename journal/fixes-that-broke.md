@@ -16,7 +16,7 @@ Freezing linked directories took three designs, and each was narrower than the l
 
 **Tests that are weaker.** The same testers read each test that was replaced. These lost something:
 
-- Two checks of `F_GETLK`, whose behaviour is gone ([readers-lock-is-not-shown](bugs/readers-lock-is-not-shown.md)).
+- Two checks of `F_GETLK`, which are restored since ([readers-lock-is-not-shown](bugs/readers-lock-is-not-shown.md)).
 - A file on storage that compresses is no longer expected to have holes.
 - The frozen tests of linked directories now link a package, or name the directory. The test of a changed library no longer counts its messages.
 - `TestAHostThatCannotServeASnapshot...` accepts a refusal or a failure, by when the host reports. The bound on shells at a job's end rose from 32 to 544, with a tighter bound on time.

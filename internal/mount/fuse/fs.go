@@ -32,12 +32,13 @@ const forever = 1 << 32
 // blockSize is st_blksize, from which stdio and Python size their reads.
 const blockSize = 4096
 
-// A fileSystem answers the kernel's requests. The kernel itself refuses writes,
-// checks permissions and keeps locks.
+// A fileSystem answers the kernel's requests. The kernel itself refuses writes
+// and checks permissions.
 type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel mostly stops asking
 	Options
 	inodes    *inodes
+	locks     *lockTable
 	deadlines *deadline.Tracker
 	guard     *guard.Guard
 	callers   pidSpace
@@ -70,7 +71,7 @@ func newFileSystem(st *state, root view.Node, o Options, beforeWait func()) *fil
 		o.IsWarmer = func(uint32) bool { return false }
 	}
 	fs := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root, o.Numbering),
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root, o.Numbering), locks: newLockTable(st),
 		guard: guard.New(o.Dir, o.Ranks, o.Counters.fail), callers: st.callers, mostReading: mostReading(), awaitCall: procfs.Thread.AwaitPathCall,
 		beforeWait: beforeWait, writeChecks: rate.NewLimiter(20, 200), secret: fmt.Sprintf("%016x%016x", st.key[0], st.key[1]),
 	}

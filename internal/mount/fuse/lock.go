@@ -6,19 +6,30 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/sys/procfs"
 	"kestrel.example/treecache/internal/view"
 )
 
 // SetLk answers flock and fcntl. An exclusive lock could bind only this mount, so it is refused, and shared ones then
-// never conflict. So none is kept.
+// never conflict. So only those are kept that F_GETLK can show.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	byFcntl := in.LkFlags&fuse.FUSE_LK_FLOCK == 0
 	switch in.Lk.Typ {
 	case syscall.F_WRLCK:
 		return fuse.EROFS
 	case syscall.F_UNLCK:
+		if byFcntl {
+			fs.locks.unlock(lockIn(in))
+		}
 		return fuse.OK
 	}
-	return fs.hasNoWriter(&in.InHeader)
+	status := fs.hasNoWriter(&in.InHeader)
+	if status.Ok() && byFcntl {
+		for _, k := range fs.locks.lock(fs.callersLock(in)) {
+			fs.keepIfHeld(k)
+		}
+	}
+	return status
 }
 
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
@@ -27,7 +38,51 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 
 func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
-	return fs.hasNoWriter(&in.InHeader)
+	if status := fs.hasNoWriter(&in.InHeader); !status.Ok() || in.Lk.Typ != syscall.F_WRLCK {
+		return status
+	}
+	for _, k := range fs.locks.inTheWay(fs.callersLock(in)) {
+		if fs.keepIfHeld(k) {
+			out.Lk = fuse.FileLock{Typ: syscall.F_RDLCK, Start: k.first, End: k.last, Pid: uint32(k.by.Process)}
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func lockIn(in *fuse.LkIn) sharedLock {
+	return sharedLock{in.NodeId, in.Lk.Start, in.Lk.End, holder{owner: in.Owner, by: procfs.Descriptor{Process: procfs.Thread(in.Lk.Pid)}}}
+}
+
+// callersLock is lockIn with what /proc shows of the call.
+func (fs *fileSystem) callersLock(in *fuse.LkIn) sharedLock {
+	l, caller := lockIn(in), procfs.Thread(in.Pid)
+	if l.by.Process == 0 { // as for F_GETLK
+		l.by.Process = caller.Process()
+	}
+	if fs.callers != 0 {
+		return l
+	}
+	recent := &fs.locks.recent[(l.owner+l.file)%uint64(len(fs.locks.recent))]
+	if last := recent.Load(); last != nil && last.file == l.file && last.owner == l.owner && last.by.Process == l.by.Process && last.by.MayHold(fs.inodes.get(l.file).Number()) {
+		l.holder = last.holder
+		return l
+	}
+	l.by, l.ofOpenFile = caller.Locking(l.by.Process)
+	recent.Store(new(l))
+	return l
+}
+
+// keepIfHeld drops k, and reports false, if its file has been closed.
+func (fs *fileSystem) keepIfHeld(k *keptLock) bool {
+	fs.beforeWait()
+	by := k.by
+	by.Process = fs.callers.find(by.Process)
+	if n := fs.inodes.get(k.file); n != nil && by.MayHold(n.Number()) {
+		return true
+	}
+	fs.locks.drop(k)
+	return false
 }
 
 // hasNoWriter fails if a writer had the file locked on storage when the job first asked.

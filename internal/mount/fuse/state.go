@@ -129,7 +129,7 @@ func (s *state) grow() []byte {
 	return make([]byte, chunkSize)
 }
 
-// A cell holds an inode, another of its names, a request or the start of its call. Its size is a power of two.
+// A cell holds an inode, another of its names, a lock, a request or the start of its call. Its size is a power of two.
 type cell []byte
 
 type cellHeader struct {
@@ -152,6 +152,7 @@ const (
 	requestCells
 	callCells
 	linkCells
+	lockCells
 )
 
 // A slab gives out cells of one kind. A chunk has cells of one size, and its first
