@@ -81,3 +81,12 @@ as-user treecache status --job 1 >&2 && echo answered; touch go; wait $job
 await idle # sbatch returns before the epilog has ended`, "CENTRE_SITE=remote-shell = /usr/bin/ssh -T")
 	assert.Equal(t, "answered\n", c.stdout)
 }
+
+func TestWithAnInstallationStatusOfAJobPassesOverAHostThatDoesNotAnswer(t *testing.T) {
+	c := inCentre(t, `printf '%s\n' '#!/bin/sh' '[ "$2" != n1 ] || exec sleep 1000' 'exec /usr/bin/ssh "$@"' >'bin/deaf ssh'; chmod 755 'bin/deaf ssh'
+as-user sbatch -Q -N2 --exclusive --wait -o out --wrap 'srun cat /treecache/shared/storage/env/data; until [ -e go ]; do sleep 0.1; done' & job=$!
+await grep -qs cached out
+as-user treecache status --job 1 >&2 && echo answered; touch go; wait $job
+await idle`, "CENTRE_SITE=remote-shell = 'deaf ssh' '-oBatchMode yes'")
+	assert.Equal(t, "answered\n", c.stdout)
+}

@@ -14,6 +14,7 @@ func TestADefaultThatNoLaunchCanUseIsRefused(t *testing.T) {
 	assert.NoError(t, checkDefaults([]helper.Default{{Flag: "packs-dir", Value: "/local"}, {Flag: "interface", Value: "hsn*"}}))
 	assert.Error(t, checkDefaults([]helper.Default{{Flag: "packs-dir", Value: "$TMPDIR"}}))
 	assert.Error(t, checkDefaults([]helper.Default{{Flag: "interface", Value: "eth0, fast0"}}))
+	assert.Error(t, checkDefaults([]helper.Default{{Flag: "remote-shell", Value: "ssh -o 'BatchMode yes"}}))
 }
 
 func TestASaveTakesADefaultOfCallsThatOnlyALaunchCanMake(t *testing.T) {

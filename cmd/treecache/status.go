@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/wrap"
 	"kestrel.example/treecache/internal/site/rpc"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
@@ -41,6 +42,8 @@ With a site installation, --job finds a job from any machine, for its user and t
 				asked = numberedJob(cmp.Or(strings.TrimSpace(number), held.ID))
 			} else if state == "" {
 				return errors.New("name the job with --dir or --job; it can be left out under `treecache run`, and after `treecache start`")
+			} else if err := (wrap.Cache{Dir: state}).BecomeItsBuild(); err != nil {
+				return err
 			}
 			if asJSON {
 				return printJSON(asked.Status(c.Context()))

@@ -10,8 +10,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"strings"
+	"sync"
 	"syscall"
+	"time"
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
@@ -60,7 +61,7 @@ func (j numberedJob) ask(ctx context.Context, question string, answer any) error
 	}
 	text, err := j.askHere(ctx, question)
 	if errors.Is(err, errNotHere) {
-		text, err = j.askFirstHost(ctx, question)
+		text, err = j.askHosts(ctx, question)
 	}
 	if err != nil {
 		return fmt.Errorf("job %q: %w", j, err)
@@ -87,8 +88,10 @@ func (j numberedJob) askHere(ctx context.Context, question string) ([]byte, erro
 	return nil, errors.New("it is another user's")
 }
 
-func (j numberedJob) askFirstHost(ctx context.Context, question string) ([]byte, error) {
-	id, host, err := hosts.FindSlurmJob(ctx, string(j))
+// askHosts returns the first answer from the job's first, last and middle host. Each is asked when the one before has failed or is slow.
+func (j numberedJob) askHosts(ctx context.Context, question string) (_ []byte, first error) {
+	const slow, limit = 3 * time.Second, time.Minute
+	id, names, err := hosts.FindSlurmJob(ctx, string(j))
 	if err != nil {
 		return nil, err
 	}
@@ -96,11 +99,46 @@ func (j numberedJob) askFirstHost(ctx context.Context, question string) ([]byte,
 	if err := cmp.Or(applySiteDefaults(c), flags.check()); err != nil {
 		return nil, err
 	}
-	argv := append(strings.Fields(flags.remoteShell), host, shellescape.QuoteCommand(numberedJob(id).command(question)))
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	var shells sync.WaitGroup
+	defer shells.Wait()
+	defer cancel()
+	type reply struct {
+		text []byte
+		err  error
+	}
+	left := []string{names[0], names[len(names)-1], names[len(names)/2]}[:min(3, len(names))]
+	replies := make(chan reply, len(left))
+	for unanswered := len(left); unanswered > 0; {
+		if len(left) > 0 {
+			host := left[0]
+			shells.Go(func() {
+				text, err := numberedJob(id).askHost(ctx, flags.remoteWords(), host, question)
+				replies <- reply{text, err}
+			})
+			left = left[1:]
+		}
+		select {
+		case r := <-replies:
+			if r.err == nil {
+				return r.text, nil
+			}
+			first, unanswered = cmp.Or(first, r.err), unanswered-1
+		case <-time.After(slow):
+		}
+	}
+	return nil, first
+}
+
+func (j numberedJob) askHost(ctx context.Context, shell []string, host, question string) ([]byte, error) {
+	c := exec.CommandContext(ctx, shell[0], append(shell[1:], host, shellescape.QuoteCommand(j.command(question)))...)
+	c.WaitDelay = time.Second
 	var said bytes.Buffer
-	text, err := launch.OutputOf(exec.CommandContext(ctx, argv[0], argv[1:]...), &said)
+	text, err := launch.OutputOf(c, &said)
 	if _, isShells := errors.AsType[*exec.ExitError](err); isShells {
-		return nil, fmt.Errorf("ssh to %s failed (%q); try: srun --jobid=%s --overlap -N1 -n1 treecache status --job %[3]s", host, bytes.TrimSpace(said.Bytes()), id)
+		return nil, fmt.Errorf("ssh to %s failed (%q); try: srun --jobid=%s --overlap -N1 -n1 treecache status --job %[3]s", host, bytes.TrimSpace(said.Bytes()), j)
+	} else if errors.Is(err, exec.ErrWaitDelay) { // a shared connection's master may keep the pipes
+		err = nil
 	}
 	text = bytes.TrimSpace(text)
 	return text[bytes.LastIndexByte(text, '\n')+1:], err // the user's shell may have greeted them

@@ -89,7 +89,7 @@ func (r *recorder) follow(ctx context.Context, dir string, nodes int) {
 		for {
 			select {
 			case <-time.After(max(time.Second+time.Duration(nodes)*time.Millisecond, min(time.Since(began)/20, time.Minute))):
-				r.note(ctx, "")
+				r.gather(ctx, (*status.RecordedLaunch).Poll)
 			case <-ctx.Done():
 				return
 			}
@@ -109,16 +109,21 @@ func (r *recorder) note(ctx context.Context, reason string) {
 	if r == nil {
 		return
 	}
-	var running map[string]int
 	r.change(func() {
-		running = maps.Clone(r.running)
 		if known := r.record.Errors; reason != "" && len(known) < mostErrors && !slices.Contains(known, reason) {
 			r.record.Errors = append(r.record.Errors, reason)
 		}
 	})
+	r.gather(ctx, (*status.RecordedLaunch).Update)
+}
+
+func (r *recorder) gather(ctx context.Context, take func(*status.RecordedLaunch, status.Summary, time.Time)) {
+	r.mu.Lock()
+	running := maps.Clone(r.running)
+	r.mu.Unlock()
 	for dir, i := range running {
 		if totals, err := supervisor.Summary(ctx, dir); err == nil {
-			r.change(func() { r.record.Launches[i].Update(totals, time.Now()) })
+			r.change(func() { take(&r.record.Launches[i], totals, time.Now()) })
 		}
 	}
 }

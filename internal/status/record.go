@@ -1,6 +1,9 @@
 package status
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Record is what a job leaves for its centre.
 type Record struct {
@@ -26,12 +29,34 @@ type RecordedLaunch struct {
 	// AsOf is when the Summary was gathered. Both are left out if it never was.
 	AsOf time.Time `json:"as_of,omitzero"`
 	*Summary
+	// missed is how many nodes did not answer the last poll.
+	missed int
 }
 
-// Update takes newer totals. They lack the load on storage of a root that has died, so that never goes down.
+// Poll takes totals that may have been gathered as the job's nodes were ending. So a node is down only if it has missed two polls.
+func (l *RecordedLaunch) Poll(totals Summary, now time.Time) {
+	missed := totals.Nodes - totals.Up
+	if missed <= l.missed {
+		l.Update(totals, now)
+	}
+	l.missed = missed
+}
+
+// Update takes newer totals. They lack the counts and errors of nodes that have died, so those never go down.
 func (l *RecordedLaunch) Update(totals Summary, now time.Time) {
-	if l.Summary != nil && totals.Storage.Calls < l.Storage.Calls {
-		totals.Storage = l.Storage
+	if l.Summary != nil {
+		if totals.Storage.Calls < l.Storage.Calls {
+			totals.Storage = l.Storage
+		}
+		if totals.Ranks.ReadBytes < l.Ranks.ReadBytes {
+			totals.Ranks = l.Ranks
+		}
+		for _, old := range l.Problems {
+			if !slices.ContainsFunc(totals.Problems, func(p Problem) bool { return p.Failure == old.Failure }) {
+				totals.Problems = append(totals.Problems, old)
+			}
+		}
+		totals.Problems = first(totals.Problems, mostProblems)
 	}
 	l.Summary, l.AsOf = &totals, now
 }

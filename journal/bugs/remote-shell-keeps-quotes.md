@@ -1,8 +1,8 @@
 # A quoted option in site.conf's `remote-shell` passes `doctor`, and fails every launch that uses it
 
-Case: `remote-shell-keeps-quotes`. Status: open, with no attempt yet.
+Case: `remote-shell-keeps-quotes`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. Its fix is only a suggestion.
+**Found by** an independent tester (a model), whose note follows.
 
 - Kind: needless error
 - Needs: a rare set-up
@@ -10,4 +10,7 @@ Case: `remote-shell-keeps-quotes`. Status: open, with no attempt yet.
 - Shows: the line is `remote-shell = ssh -T -o 'BatchMode=yes'`, which works in a shell. Expected a working launch, or a refusal by `doctor`. `doctor` exited 0. A launch with `--hosts` failed with "Bad configuration option: 'batchmode", and did not name site.conf. 3 runs of 3. Control, no quotes: 0 of 3.
   Once, `-o "StrictHostKeyChecking no"` made ssh take `no` for the host.
 - Cause: proved from the code and the parser's output. `Config.readLine` (internal/site/helper/config.go) trims quotes from each end, even unpaired. cmd/treecache/launch.go then splits the value by `strings.Fields`.
-- Fix: remove only a matching pair around the whole value, and split the command by the shell's rules.
+
+**Fix.** `site.conf` drops only quotes around a whole value, and the command is split by the shell's rules. Unpaired quotes are refused, by `doctor` too.
+
+**Test.** `TestOnlyQuotesAroundAWholeDefaultAreDropped`, and `TestWithAnInstallationStatusOfAJobPassesOverAHostThatDoesNotAnswer`.

@@ -1,8 +1,8 @@
 # `status --job` hangs if the job's first node is down
 
-Case: `status-hangs-if-first-node-is-down`. Status: open, with no attempt yet.
+Case: `status-hangs-if-first-node-is-down`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. Its fix is only a suggestion.
+**Found by** an independent tester (a model), whose note follows.
 
 - **Kind:** needless error (an ordinary fault).
 - **Promise:** O7 with S5: it works from any machine, and a lost node only delays the others.
@@ -10,4 +10,7 @@ Case: `status-hangs-if-first-node-is-down`. Status: open, with no attempt yet.
 - **Runs:** 3 of 3 for each form, at 8b7be746. Script: `status-hangs-if-first-node-is-down.sh`.
 - **Control:** n3 is cut off.
 - **Cause:** `askFirstHost` (cmd/treecache/status_job.go) tries only the first host, with no time limit.
-- **Suggested fix (untried):** Ask a few hosts, each with a limit of some seconds, and take the first answer.
+
+**Fix.** It asks the first, last and middle host, each when the one before has failed or been silent for 3 s, and gives up after a minute.
+
+**Test.** `TestWithAnInstallationStatusOfAJobPassesOverAHostThatDoesNotAnswer`.

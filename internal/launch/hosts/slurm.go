@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/site/listener"
 )
@@ -136,7 +137,7 @@ func slurmRelease(ctx context.Context) string {
 // query returns the words of each line that one of Slurm's commands prints.
 func query(ctx context.Context, command string, arguments ...string) (rows [][]string, err error) {
 	c := exec.CommandContext(ctx, command, append(arguments, "--noheader")...)
-	c.Env = slurmEnviron()
+	c.Env = append(slurmEnviron(), job.SlurmCluster()...)
 	out, err := c.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = errors.New(strings.TrimSpace(string(exit.Stderr)))
@@ -187,20 +188,17 @@ func NodeAddresses(ctx context.Context, list string) map[string]string {
 	return addresses
 }
 
-// FindSlurmJob returns the first host of a running job, and the number that its nodes know it by, which differs for a task of an array.
-func FindSlurmJob(ctx context.Context, name string) (id, host string, err error) {
+// FindSlurmJob returns the hosts of a running job, and the number that its nodes know it by, which differs for a task of an array.
+func FindSlurmJob(ctx context.Context, name string) (id string, names []string, err error) {
 	rows, err := query(ctx, "squeue", "--jobs="+name, "--states=running", "--Format=JobID: ,JobArrayID: ,NodeList: ")
 	if err != nil {
-		return "", "", fmt.Errorf("squeue: %w", err)
+		return "", nil, fmt.Errorf("squeue: %w", err)
 	}
 	for _, row := range rows {
 		if len(row) == 3 && slices.Contains(row[:2], name) {
 			hosts, err := hostlist.Parse(row[2])
-			if err != nil {
-				return "", "", err
-			}
-			return row[0], hosts[0].Name, nil
+			return row[0], Allocation{Hosts: hosts}.Names(), err
 		}
 	}
-	return "", "", errors.New("it is not running")
+	return "", nil, errors.New("it is not running")
 }

@@ -40,3 +40,17 @@ func TestEachReleaseOfSlurmShowsWhetherNodesAreShared(t *testing.T) {
 		assert.Equal(t, c.shared, a.Shared, c)
 	}
 }
+
+func TestAnAllocationOnAnotherClusterIsAskedForThere(t *testing.T) {
+	bin := t.TempDir()
+	t.Setenv("PATH", bin)
+	require.NoError(t, os.WriteFile(filepath.Join(bin, "squeue"), []byte("#!/bin/sh\necho 7 ${SLURM_CLUSTERS:-own}1 4 OK 7"), 0o700))
+	t.Setenv("SLURM_CLUSTERS", "")
+	t.Setenv("SLURM_WORKING_CLUSTER", "other:[ctl]:6817:0")
+	for node, host := range map[string]string{"": "other1", "own1": "own1"} { // before 23.11 every batch script has that variable
+		t.Setenv("SLURMD_NODENAME", node)
+		a, err := slurmAllocation(t.Context(), "7")
+		require.NoError(t, err)
+		assert.Equal(t, []string{host}, a.Names())
+	}
+}

@@ -15,7 +15,7 @@ import (
 // A step and its cache speak a language that changes from build to build, and the program may be upgraded under a running job.
 
 // BecomeItsBuild replaces this process by the program that started c, with the same arguments, if that is another build.
-// Call it on the first thread, before catching signals or changing the environment.
+// A command that starts others calls it on the first thread, before catching signals or changing the environment.
 func (c Cache) BecomeItsBuild() error {
 	program := c.ownProgram()
 	theirs, known := buildOf(program)

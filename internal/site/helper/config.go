@@ -98,7 +98,7 @@ func (c *Config) readLine(line string, number int) error {
 	}
 	name, rest, _ := strings.Cut(line, "=")
 	name = strings.ReplaceAll(strings.ToLower(strings.TrimLeft(strings.TrimSpace(name), "-")), "_", "-")
-	if value := strings.Trim(strings.TrimSpace(rest), `"'`); value != "" && slices.Contains(DefaultFlags, name) {
+	if value := unquoted(strings.TrimSpace(rest)); value != "" && slices.Contains(DefaultFlags, name) {
 		c.Defaults = append(c.Defaults, Default{name, value, number})
 		return nil
 	}
@@ -117,6 +117,12 @@ func (c *Config) readLine(line string, number int) error {
 	}
 	return nil
 }
+
+// quotedWhole matches a value with quotes only at its ends, or with one pair around it and the other kind inside.
+var quotedWhole = regexp.MustCompile(`^(?:["']*([^"']*)["']*|"([^"]*)"|'([^']*)')$`)
+
+// unquoted leaves the quotes that are part of a command.
+func unquoted(value string) string { return quotedWhole.ReplaceAllString(value, "$1$2$3") }
 
 // machineDirs belong to one machine, and the installation itself has mounts and sockets in some.
 var machineDirs = Config{Mounts: []string{rpc.Prefix, "/dev", "/etc", "/proc", "/run", "/sys"}}

@@ -38,6 +38,19 @@ func TestDefaultsAreReadAsPeopleTypeThem(t *testing.T) {
 	assert.Equal(t, "/a/records", c.Records)
 }
 
+func TestOnlyQuotesAroundAWholeDefaultAreDropped(t *testing.T) {
+	for typed, value := range map[string]string{
+		`ssh -o 'BatchMode yes'`:   `ssh -o 'BatchMode yes'`,
+		`"ssh -o 'BatchMode yes'"`: `ssh -o 'BatchMode yes'`,
+		`"/my tools/ssh" -o "A b"`: `"/my tools/ssh" -o "A b"`,
+		`"ssh -T`:                  `ssh -T`,
+	} {
+		c, err := configOf(t, "mount = /a\nremote-shell = "+typed)
+		require.NoError(t, err)
+		assert.Equal(t, []Default{{"remote-shell", value, 2}}, c.Defaults)
+	}
+}
+
 func TestAConfigurationOfAnEarlierReleaseIsReadWhole(t *testing.T) {
 	c, err := ReadConfig("testdata/3cbe8d6.conf")
 	require.NoError(t, err)
