@@ -17,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/job/restart"
 	"kestrel.example/treecache/internal/mount/guard"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/sys/timed"
 )
@@ -158,8 +159,8 @@ func (n *Node) keepCache(ctx context.Context) {
 
 // open lets ranks in: by the prefix and, if anything is served in place, by binds that it keeps until ctx ends.
 func (n *Node) open(ctx context.Context) {
-	if len(n.Spec.InPlace) == 0 {
-		n.announce(nil)
+	if err := storage.AwaitOwnStamps(ctx, n.Spec.Instant); err != nil || len(n.Spec.InPlace) == 0 {
+		n.announce(err)
 		return
 	}
 	c, err := n.spawnNamespace(ctx)
