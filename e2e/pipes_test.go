@@ -1,9 +1,15 @@
 package e2e
 
 import (
+	"bufio"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // Linux would give the rank a pipe of the mount's own, which nothing outside feeds or drains.
@@ -20,4 +26,24 @@ func TestANamedPipeShowsAsItIsButCannotBeOpened(t *testing.T) {
 		assertFailed(t, r, top+"/pipe")
 		assert.Contains(t, r.stderr, "is a named pipe")
 	}
+}
+
+func TestANamedPipeInPlaceIsStoragesOwn(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir -p tree/sub; mkfifo tree/sub/pipe; touch tree/kept")
+	c := startCluster(t, 1, "--in-place", storage+"/tree")
+	outside, err := os.OpenFile(storage+"/tree/sub/pipe", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer outside.Close()
+	out := treecache(t, "exec", "--dir", c.state, "--", "env", "TREECACHE_PLAIN_ERRORS=1", "sh", "-c", `cd "$0/sub"
+		echo passed >pipe & head -1 "$0/sub/pipe"; wait; stat -c %F pipe
+		echo lost >"$1$0/sub/pipe" || echo refused
+		rm "$2$0/kept"; echo out >pipe`, storage+"/tree", c.prefix(0), job.Dir(c.state+"/0").Uncovered())
+	require.Equal(t, "passed\nfifo\nrefused\n", out.stdout, out.stderr)
+	require.NoError(t, outside.SetReadDeadline(time.Now().Add(patience)))
+	line, _ := bufio.NewReader(outside).ReadString('\n')
+	assert.Equal(t, "out\n", line)
+	assert.Contains(t, out.stderr, "Read-only file system")
+	assert.FileExists(t, backing+"/tree/kept")
 }

@@ -58,6 +58,9 @@ func (d Dir) Prefix() string {
 // MountHolder holds what ranks need to enter the node.
 func (d Dir) MountHolder() string { return filepath.Join(string(d), "entrance") }
 
+// Uncovered is a prefix under which the ranks' namespace shows storage's own directories in place, read-only.
+func (d Dir) Uncovered() string { return filepath.Join(d.MountHolder(), "uncovered") }
+
 // WaveMark is a symlink that is there while ranks must wait for their node's wave.
 func (d Dir) WaveMark() string { return filepath.Join(d.MountHolder(), "wave") }
 

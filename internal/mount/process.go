@@ -115,7 +115,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	}
 	ahead := plan.New(ctx, root, planning)
 	options := fuse.Options{
-		Dir: local.Prefix(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(), Clock: &items.Clock,
+		Dir: local.Prefix(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Uncovered: local.Dir.Uncovered(), Patience: local.Spec.Patience(), Clock: &items.Clock,
 		Numbering:   view.Numbering{Main: mainVolume(spec, snapshots)},
 		Supervision: supervision, Follower: cores.Follower{MayPoll: ownCores > 2}, FewCores: ownCores <= 4,
 		Counters: &report.counters, IsWarmer: helper.Has, WarmersCores: helper.Cores, LookUp: helper.LookUp,

@@ -10,6 +10,6 @@ Case: `core-fifo-hangs-and-takes-writes`. Status: fixed.
 
 **Fix.** The kernel keeps no lookup of a pipe, and one that is made for an `open` gives `EIO`. Its attributes stay true. A caller that `/proc` hides still gets the pipe: to refuse it would fail its `ls -l` too.
 
-**Cost.** Two processes on one node can no longer meet at a pipe that lies in a directory in place.
+**Cost.** Two processes on one node can no longer meet at a pipe that lies in a directory in place. [That is mostly fixed since](pipe-in-place-kills-ranks.md).
 
 **Test.** `TestANamedPipeShowsAsItIsButCannotBeOpened`.

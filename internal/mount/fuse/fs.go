@@ -120,7 +120,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		}
 	}
 	if isPipe(found) {
-		err = refuseOpenOfPipe(w.Question)
+		child, err = fs.pipeFor(w, child)
+		plain = child
 	}
 	libraries := fs.Loaders.of(w.Question, found)
 	if err == nil && byRank && libraries != nil {

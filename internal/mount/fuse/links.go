@@ -61,6 +61,9 @@ func (r retargeted) Entry() item.Entry {
 	if script, ok := r.Node.(view.Startable); ok { // which a new mount process has found for the kernel's symlink
 		e = script.Starter.Entry()
 	}
+	if isPipe(e) { // see pipeFor
+		e.Mode = unix.S_IFLNK | 0o777
+	}
 	e.Target, e.Shared = r.target, r.shared
 	return e
 }

@@ -29,6 +29,8 @@ type Options struct {
 	Numbering view.Numbering
 	// InPlace are paths that ranks see through the cache without the prefix.
 	InPlace []string
+	// Uncovered is the prefix under which they may still reach storage there.
+	Uncovered string
 	// LeavesStorage reports whether the way from a directory to a path ends among this machine's own files. It may be nil.
 	LeavesStorage func(dir, to string) bool
 	// Withholds reports whether a path that the cache denies can be read on this machine without it. It may be nil.

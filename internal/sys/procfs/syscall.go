@@ -48,6 +48,9 @@ func (c Thread) Opens() bool {
 	}
 }
 
+// OpensThroughLinks reports whether the open that c is in would follow a symlink at the end of its path.
+func (c Thread) OpensThroughLinks() bool { return c.openFlags(c.Call())&unix.O_NOFOLLOW == 0 }
+
 // openFlags returns 0 for a call that opens nothing.
 func (c Thread) openFlags(call SystemCall) (flags uint64) {
 	switch call.Number {
