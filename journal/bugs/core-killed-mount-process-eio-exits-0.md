@@ -1,6 +1,6 @@
 # A mount process that is killed in mid-copy gives a rank EIO, and the job exits 0
 
-Case: `core-killed-mount-process-eio-exits-0`. Status: open, with no attempt yet.
+Case: `core-killed-mount-process-eio-exits-0`. Status: fixed.
 
 **Found by** an independent tester (a model), whose note follows. Its fix is only a suggestion.
 
@@ -14,3 +14,14 @@ This reproduces a lead. known-issues.md has it (X52) as "known from the kernel's
 - Cause (from the code, not traced): `replyByPipe` (internal/mount/fuse/copy.go) takes at most 16 pages, so a longer reply goes by plain `write`. That is safe for read-ahead, which the kernel asks for again. A direct read is not asked again: the kernel ends it with EIO, and the next mount process's answer is ignored.
 - Fix: send every direct read's reply through a pipe (`F_SETPIPE_SZ` of 1 MiB and a page; or lower `max_pages` to what a pipe holds). Or mark the request's cell before the write, and have the next mount process fail the job if it inherits a marked direct read that the kernel no longer knows.
 - Script: `core-killed-mount-process-eio-exits-0.sh`, 15 to 100 s. It needs `MADV_COLLAPSE` (Linux 6.1, with THP built in); without that it exits 0.
+
+**Fix.** Every reply but read-ahead's goes through a pipe, which holds its pages before the kernel looks for the request. An ordinary user's pipe holds 1 MiB, which is 16 bytes too few, so a request now reads at most 512 KiB.
+The mount process has four pipes. If it can have none that is large enough, it marks the request while it writes, and a next mount process that finds the mark counts an error, which fails the job.
+
+**Not chosen.** The mark alone. A kill seldom cuts the copy, but the next process cannot tell, so most kills under direct reads would fail a right job.
+
+**Cost.** A direct read of 1 MiB takes two requests: 921, 1,088 and 1,276 µs against 668, 923 and 1,192, in turn on a crowded machine. Those of 4 and 64 KiB are as before. Where the job is full, its halves are fetched apart.
+
+**Left.** The kernel can still be migrating the page into which it copies a request, as [before](../new-fronts.md#a-kill-during-a-copy). Nothing has shown that.
+
+**Tests.** `TestAMountProcessThatIsKilledInMidReplyFailsNoDirectRead` and `TestAReplyThatAKillCutsForLackOfAPipeCountsAsAnError`. Without the fix, 2 to 10 of their 20 kills gave `EIO`.

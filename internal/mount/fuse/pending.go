@@ -23,11 +23,16 @@ const (
 	// A request gets a strike for each new mount process that dies while answering it, or finds it out of time.
 	// With mostStrikes it is failed untried.
 	mostStrikes = 3
+	// beingCopied is added to the strikes while a kill could make the kernel fail the request. See reply.
+	beingCopied uint32 = 1 << 31
 	// lastChance is how long a request that is out of time may still wait, since its item may be at hand. It gets only one.
 	lastChance = time.Second
 )
 
-var errFatalRequest = errors.New("the mount process died each time that it was asked for this")
+var (
+	errFatalRequest = errors.New("the mount process died each time that it was asked for this")
+	errCutReply     = errors.New("the mount process died while it sent this with no pipe, for lack of open files or under fs.pipe-user-pages-soft")
+)
 
 // pending holds the requests that have left the inbox, and have no answer yet.
 type pending struct {
@@ -81,7 +86,7 @@ func (c cell) arrived() time.Time { return timed.Instant(c.header().large.Load()
 
 // settle answers the request in c.
 func (s *server) settle(c cell) {
-	s.answer(c.body(), c.arrived())
+	s.answer(c.body(), c.arrived(), &c.header().small)
 	s.pending.drop(c)
 }
 
@@ -136,7 +141,11 @@ func (s *server) retry(c cell) {
 			} else if r.header().Opcode == opRead {
 				setRange(&w.Question, (*fuse.ReadIn)(unsafe.Pointer(&r[0])))
 			}
-			s.refuse(r, unix.Errno(s.fs.fail(w, errFatalRequest)))
+			why := errFatalRequest
+			if strikes.Load()&beingCopied != 0 { // its caller may have had EIO already
+				why = errCutReply
+			}
+			s.refuse(r, unix.Errno(s.fs.fail(w, why)))
 			s.pending.drop(c)
 		})
 		return
@@ -148,7 +157,7 @@ func (s *server) retry(c cell) {
 	strikes.Add(1)
 	answered, cleared := make(chan struct{}), make(chan struct{})
 	s.delegate(func() {
-		s.answer(r, s.fs.inherited[r.header().Unique])
+		s.answer(r, s.fs.inherited[r.header().Unique], strikes)
 		close(answered)
 		<-cleared
 		s.pending.drop(c)
@@ -157,6 +166,6 @@ func (s *server) retry(c cell) {
 	case <-answered:
 	case <-s.waiting:
 	}
-	strikes.Store(strikes.Load() - 1)
+	strikes.Add(^uint32(0))
 	close(cleared)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // answerRead goes around go-fuse, which could not pass the time on. It builds the reply in buf.
-func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
+func (s *server) answerRead(r request, arrived time.Time, buf []byte, marks *atomic.Uint32) {
 	const header = int(unsafe.Sizeof(fuse.OutHeader{}))
 	in := (*fuse.ReadIn)(unsafe.Pointer(&r[0]))
 	n, status := s.fs.read(in, arrived, buf[header:])
@@ -25,7 +26,7 @@ func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
 	if setRange(&q, in); q.IsReadAhead() {
 		s.write(buf[:header+n])
 	} else {
-		s.reply(buf[:header+n])
+		s.reply(buf[:header+n], marks)
 	}
 }
 

@@ -106,7 +106,7 @@ func (s *server) read(rd *reader) {
 			own := s.keep(rd, r, time.Now())
 			s.delegate(func() { s.settle(own) })
 		case r.isForget():
-			s.answer(r, time.Time{})
+			s.answer(r, time.Time{}, nil)
 		case h.Opcode == opIoctl:
 			// Python asks whether each file that it opens is a terminal. The kernel keeps
 			// no answer, so this is the one request that every rank repeats.

@@ -3,6 +3,7 @@ package fuse
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -17,8 +18,8 @@ import (
 const opOpen = 14
 
 const (
-	// maxRead is the most bytes that one request reads.
-	maxRead = 1 << 20
+	// maxRead is the most bytes that one request reads. With its header, the reply must fit the 1 MiB to which a user may enlarge a pipe.
+	maxRead = 512 << 10
 	// headroom is for what goes with a request's or a reply's payload.
 	headroom = 4 << 10
 	// longRead takes longer to answer than a thread takes to wake. It is more than the largest page.
@@ -56,8 +57,8 @@ func (r request) payload() int {
 // may wait at once, and would in time touch all of as many of the large buffers.
 var kernelReplies = sync.Pool{New: func() any { return new([view.KernelRead + headroom]byte) }}
 
-// answer replies to r, which was read from the kernel at the given time.
-func (s *server) answer(r request, arrived time.Time) {
+// answer replies to r, which was read from the kernel at the given time. The marks are its cell's, and may be nil if the reply is short.
+func (s *server) answer(r request, arrived time.Time, marks *atomic.Uint32) {
 	if r.header().Opcode == opLookup {
 		s.answerLookup(r)
 		return
@@ -73,9 +74,9 @@ func (s *server) answer(r request, arrived time.Time) {
 		buf = large[:]
 	}
 	if r.header().Opcode == opRead {
-		s.answerRead(r, arrived, buf)
+		s.answerRead(r, arrived, buf, marks)
 	} else if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{buf}); n > 0 {
-		s.reply(buf[:n])
+		s.reply(buf[:n], marks)
 	}
 }
 
@@ -98,18 +99,18 @@ func (s *server) answerLookup(r request) {
 		return
 	}
 	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
-	s.reply(out.bytes())
+	s.replyShort(out.bytes())
 }
 
 // answerMiss answers a lookup with node ID 0, which is a miss that the kernel keeps.
 func (s *server) answerMiss(r request) {
 	out := lookupReply{entry: fuse.EntryOut{EntryValid: forever}}
 	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
-	s.reply(out.bytes())
+	s.replyShort(out.bytes())
 }
 
 // refuse answers r with an error.
 func (s *server) refuse(r request, errno unix.Errno) {
 	out := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})), Status: -int32(errno), Unique: r.header().Unique}
-	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), out.Length))
+	s.replyShort(unsafe.Slice((*byte)(unsafe.Pointer(&out)), out.Length))
 }

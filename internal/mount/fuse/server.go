@@ -105,7 +105,7 @@ func (s *server) greet() error {
 		return ErrOldKernel
 	}
 	s.fs.minorVersion = hello.Minor
-	s.answer(s.state.greeting[:hello.Length], time.Now()) // each mount process's go-fuse must see it
+	s.answer(s.state.greeting[:hello.Length], time.Now(), nil) // each mount process's go-fuse must see it
 	return nil
 }
 
