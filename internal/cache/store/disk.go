@@ -19,11 +19,14 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/sys/procfs"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 const (
-	// Patience is how long anybody waits for the disk.
+	// Patience is how long anybody waits for a disk that does nothing.
 	Patience = 2 * time.Second
+	// longestWait is how long anybody waits for one that works. A rank's read may wait twice, and must still have time to go to storage.
+	longestWait = 5 * Patience
 	// busyAfter is how long a call takes on a disk that has fallen behind. A peer's copy is then likely to come sooner.
 	busyAfter = 100 * time.Millisecond
 	// maxReads and maxWrites bound the threads that a stalled disk can hold.
@@ -47,6 +50,7 @@ type disk struct {
 	// file goes through the page cache, and direct past it if the file system allows. They are nil if the node has no disk.
 	file, direct blockFile
 	allocate     func(off, length int64)
+	progress     progress
 	loads        singleflight.Group
 	reads        chan struct{} // holds a token for each
 	// The Store's lock guards these three. allocated is the highest block that has been.
@@ -55,7 +59,7 @@ type disk struct {
 	allocated uint32
 	outrun    time.Time
 	complain  rate.Sometimes
-	// lateReads and lateWrites count the calls that have outlasted Patience. A write
+	// lateReads and lateWrites count the calls that are no longer waited for. A write
 	// that failed is late until it is time to try again.
 	lateReads, lateWrites atomic.Int32
 	// slowCalls counts those that have outlasted busyAfter.
@@ -69,7 +73,7 @@ type disk struct {
 
 func (d *disk) init(file *os.File) {
 	d.reads, d.refusals, d.complain.Interval = make(chan struct{}, maxReads), make(chan refusal, 1), time.Minute
-	d.allocate = func(_, _ int64) {}
+	d.allocate, d.progress.sectors = func(_, _ int64) {}, sectorsOf(file)
 	if file == nil {
 		return
 	}
@@ -103,18 +107,21 @@ func (d *disk) way(a *account) blockFile {
 
 // do makes a call on a block, and counts it in late while it is overdue.
 func (d *disk) do(call func([]byte, int64) (int, error), p []byte, block uint32, late *atomic.Int32) error {
-	overdue := time.AfterFunc(Patience, func() {
-		late.Add(1)
-		d.warn(ErrStalled)
+	ended := make(chan struct{})
+	slow := time.AfterFunc(busyAfter, func() {
+		d.slowCalls.Add(1)
+		defer d.slowCalls.Add(-1)
+		if _, inTime := outlast(context.Background(), &d.progress, ended); !inTime {
+			late.Add(1)
+			defer late.Add(-1)
+			d.warn(ErrStalled)
+			<-ended
+		}
 	})
-	slow := time.AfterFunc(busyAfter, func() { d.slowCalls.Add(1) })
 	_, err := call(p, int64(block-1)*segmentSize)
-	if !slow.Stop() {
-		d.slowCalls.Add(-1)
-	}
-	if !overdue.Stop() {
-		late.Add(-1)
-	}
+	slow.Stop()
+	close(ended)
+	d.progress.calls.Add(1)
 	if err != nil {
 		d.warn(err)
 	}
@@ -133,7 +140,7 @@ func (d *disk) warn(err error) {
 }
 
 // Load brings an item into memory. It returns ErrAbsent if there is no sound
-// copy, and ErrStalled if the disk outlasts ctx or Patience, or already has.
+// copy, and ErrStalled if ctx ends, or if the disk is too long about it or has been.
 func (s *Store) Load(ctx context.Context, id item.ID) error {
 	for !s.Check(id) {
 		s.mu.Lock()
@@ -150,15 +157,16 @@ func (s *Store) Load(ctx context.Context, id item.ID) error {
 		if s.disk.lateReads.Load() > 0 {
 			return ErrStalled
 		}
-		select {
-		case outcome := <-s.disk.loads.DoChan(strconv.Itoa(int(a.epoch.Load())), func() (any, error) { return nil, s.load(a) }):
-			if outcome.Err != nil {
-				return outcome.Err
-			}
-		case <-time.After(Patience):
+		loaded := s.disk.loads.DoChan(strconv.Itoa(int(a.epoch.Load())), func() (any, error) { return nil, s.load(a) })
+		outcome, inTime := timed.Receive(loaded, busyAfter)
+		if !inTime {
+			outcome, inTime = outlast(ctx, &s.disk.progress, loaded)
+		}
+		if !inTime {
 			return ErrStalled
-		case <-ctx.Done():
-			return ErrStalled
+		}
+		if outcome.Err != nil {
+			return outcome.Err
 		}
 	}
 	return nil
@@ -169,7 +177,7 @@ func (s *Store) load(a *account) error {
 	select {
 	case s.disk.reads <- struct{}{}:
 		defer func() { <-s.disk.reads }()
-	case <-time.After(Patience):
+	case <-time.After(longestWait):
 		return ErrStalled
 	}
 	s.mu.Lock()
@@ -320,9 +328,9 @@ func (s *Store) Room() int64 {
 }
 
 // Settle waits while last copies come faster than a working disk takes them, for
-// at most Patience. Without it a burst would be refused for lack of memory.
+// at most longestWait. Without it a burst would be refused for lack of memory.
 func (s *Store) Settle(ctx context.Context) {
-	for began := time.Now(); s.Behind() && time.Since(began) < Patience && ctx.Err() == nil; {
+	for began := time.Now(); s.Behind() && time.Since(began) < longestWait && ctx.Err() == nil; {
 		time.Sleep(time.Millisecond)
 	}
 }

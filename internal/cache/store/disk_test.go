@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/image/pack"
@@ -30,12 +32,18 @@ type fakeDisk struct {
 	writes, stuck atomic.Int32
 	maxWrites     int32 // if not 0, any more fail
 	latency       time.Duration
+	// turn, if set, has calls take their latency one after another.
+	turn chan struct{}
 }
 
 func (d *fakeDisk) call(move func() int) (int, error) {
 	if over := d.stall.Load(); over != nil {
 		d.stuck.Add(1)
 		<-*over
+	}
+	if d.turn != nil {
+		d.turn <- struct{}{}
+		defer func() { <-d.turn }()
 	}
 	time.Sleep(d.latency)
 	if d.broken.Load() {
@@ -492,4 +500,50 @@ func TestAdviceStartsAtAPageOfAnySize(t *testing.T) {
 	pages := wholePages(frame, 64<<10)
 	require.Zero(t, uintptr(unsafe.Pointer(&pages[0]))%(64<<10))
 	require.Less(t, len(frame)-len(pages), 64<<10)
+}
+
+func TestLoadsThatQueueForAWorkingDiskAreNotTakenForAStall(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		require.Equal(t, 40, f.keep(0, 40))
+		f.put(Transit, 1000, 1100)
+		synctest.Wait()
+		d.latency, d.turn = Patience/10, make(chan struct{}, 1)
+		var loads sync.WaitGroup
+		began := time.Now()
+		for n := range 30 {
+			loads.Go(func() { assert.NoError(t, f.Load(t.Context(), idOf(n)), n) })
+		}
+		loads.Wait()
+		require.Greater(t, time.Since(began), 2*Patience)
+	})
+}
+
+func TestCopiesWaitForADiskThatWritesTheJobsFilesButNotForEver(t *testing.T) {
+	for name, lasts := range map[string]time.Duration{"a checkpoint": 3 * Patience, "no end": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+				f.disk.progress.sectors = func() int64 { return time.Now().Unix() }
+				d.Stall()
+				resume, began := sync.OnceFunc(func() { close(*d.stall.Swap(nil)) }), time.Now()
+				defer resume()
+				defer time.AfterFunc(lasts, resume).Stop()
+				kept := f.keep(0, 40)
+				require.Equal(t, lasts < longestWait, kept == 40, kept)
+				require.LessOrEqual(t, time.Since(began), longestWait+busyAfter)
+			})
+		})
+	}
+}
+
+func TestADevicesSectorsAreCounted(t *testing.T) {
+	file := NewFile(t.TempDir() + "/cache")
+	defer file.Close()
+	sectors := sectorsOf(file)
+	before := sectors()
+	if before == 0 {
+		t.Skip("the temporary directory is on no block device")
+	}
+	_, err := file.Write(bodyOf(1))
+	require.NoError(t, errors.Join(err, file.Sync()))
+	require.Greater(t, sectors(), before)
 }
