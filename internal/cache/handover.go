@@ -29,6 +29,8 @@ const (
 	// sampleEvery is how often the root looks at what ranks wait for. Waits are counted in samples, so
 	// time for which it was paused is not held against it.
 	sampleEvery = time.Duration(health.Doubt) * health.Beat / 4
+	// stuckSamples is for how many a call is stuck, at least, before it is hedged.
+	stuckSamples = 5
 	// stuckAfter is how long ranks wait before the root checks its mount, and how long that has to answer.
 	stuckAfter = 2 * sampleEvery
 	// checkupLimit is how long a rival's mount may take to answer, before storage is taken to be slow for all.
@@ -86,6 +88,10 @@ func (n *node) mark() mark {
 	return mark{s.Bytes + s.Fetches, time.Now()}
 }
 
+func (m mark) since(from mark) protocol.Progress {
+	return protocol.Progress{Done: m.delivered - from.delivered, Took: m.at.Sub(from.at)}
+}
+
 // loses reports whether the root has lost a race that a rival has just finished, for a step that it has been on since
 // from. When an outage ends, the rival may be a moment sooner. A root that delivers much else is only busy, and gets longer.
 func (n *node) loses(from mark, theirs protocol.Progress, finished func() bool) bool {
@@ -94,8 +100,7 @@ func (n *node) loses(from mark, theirs protocol.Progress, finished func() bool) 
 		if time.Sleep(sampleEvery); finished() || !n.ledger.Leading() {
 			return false
 		}
-		now := n.mark()
-		if outdoes(theirs.Rate(), protocol.Progress{Done: now.delivered - from.delivered, Took: now.at.Sub(from.at)}.Rate()) {
+		if outdoes(theirs.Rate(), n.mark().since(from).Rate()) {
 			break
 		}
 	}
@@ -135,6 +140,7 @@ func (n *node) watchStorage() {
 		stuck = stuck.next(append(n.root().Stuck(), n.root().PutOff()...), now, func(key item.Key) bool {
 			return slices.ContainsFunc(n.root().MountPoints([]string{key.Path}), h.mounts.isRacing)
 		})
+		h.flow.sample(now)
 		n.hedge(&h, demanded, stuck)
 		var paths []string
 		for key, w := range demanded {
@@ -204,6 +210,7 @@ func (n *node) isUndecided(key item.Key) bool {
 // A hedger paces a root's races. One for a read costs a fetch.
 type hedger struct {
 	mounts mountRaces
+	flow   flow
 	// next is when another read may be hedged.
 	next time.Time
 	// tried are the latest rivals, whose clients may be as bad.
@@ -221,12 +228,18 @@ func (n *node) hedge(h *hedger, demanded, stuck waits) {
 	for key := range demanded {
 		awaited[key.Path], held = true, held || key.Kind == item.KindStart
 	}
+	hasDeadline := n.root().HasStarted()
 	var oldest item.Key
 	var points []string
-	least := max(n.spec.Patience()/10, 5*sampleEvery) // on top of the sample that shows it stuck
+	least := max(n.spec.Patience()/10, stuckSamples*sampleEvery) // on top of the sample that shows it stuck
 	for key, w := range stuck {
 		_, hasGrant := h.unused.Load(key)
-		if w.lasted >= least && (held || awaited[key.Path]) && (hasGrant || n.root().MayHedge(key, demanded[key].lasted)) {
+		var waited time.Duration
+		if hasDeadline {
+			waited = demanded[key].lasted
+		}
+		isDue := w.lasted >= least && h.flow.justifiesHedge(w.lasted, waited, n.spec.Patience())
+		if isDue && (held || awaited[key.Path]) && (hasGrant || n.root().MayHedge(key, demanded[key].lasted)) {
 			if on := n.root().MountPoints([]string{key.Path}); len(on) > 0 && !h.mounts.isRacing(on[0]) {
 				oldest, points, least = key, on, w.lasted+1
 			}
@@ -247,6 +260,7 @@ func (n *node) hedge(h *hedger, demanded, stuck waits) {
 	go func() { // since the rival may hang too
 		defer stop()
 		theirs := n.sendHedge(h, rival, oldest, demanded[oldest].lasted)
+		h.flow.noteRace(theirs)
 		if theirs.Done != 0 && n.loses(stuck[oldest].from, theirs, finished) {
 			n.giveWay(rival.node, fmt.Sprintf("it is stuck on %v, which took that node %v", oldest, theirs.Took.Round(time.Millisecond)))
 		}

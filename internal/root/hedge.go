@@ -44,6 +44,9 @@ func (r *Root) HandIn(ctx context.Context, late LateRead) error {
 	return r.deliver(f, late.Answer)
 }
 
+// HasStarted reports whether ranks have been released. Until then no deadline runs.
+func (r *Root) HasStarted() bool { return r.started() }
+
 // MayHedge reports whether an item that is stuck at storage has a fetch to spare, when a rank has waited
 // so long for it. The last is staked only shortly before this root would take it, and only if it can be handed in.
 func (r *Root) MayHedge(key item.Key, waited time.Duration) bool {
