@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/topology"
 )
 
 const maxFetches = job.DefaultMaxFetches
@@ -33,10 +34,14 @@ type fileServer struct {
 	readersReads int
 	// storageFree is when it can start another.
 	storageFree time.Duration
+	// outageEnds is until when it fails readers' reads. The root's own calls try again, and so only wait.
+	outageEnds time.Duration
+	// mountFree is when each crawling mount has ended its reads.
+	mountFree map[topology.Node]time.Duration
 }
 
 func newFileServer() fileServer {
-	return fileServer{entries: map[string]item.Entry{"/": {Mode: syscall.S_IFDIR}}, names: map[string]item.Listing{}, fetches: map[item.ID]int{}, unvalidated: map[item.Key]bool{}}
+	return fileServer{entries: map[string]item.Entry{"/": {Mode: syscall.S_IFDIR}}, names: map[string]item.Listing{}, fetches: map[item.ID]int{}, unvalidated: map[item.Key]bool{}, mountFree: map[topology.Node]time.Duration{}}
 }
 
 // create puts a file or directory on storage, with its ancestors. A directory that the
@@ -68,7 +73,7 @@ type storageClient struct{ *node }
 func (c storageClient) calls(count int) {
 	for i := range count {
 		c.operations++
-		c.storageFree = max(c.storageFree, c.now) + time.Second/time.Duration(c.storageRate)
+		c.storageFree = max(c.storageFree, c.now, c.outageEnds) + time.Second/time.Duration(c.storageRate)
 		took := c.storageFree - c.now + c.storageLatency
 		scheduler(c).sleep(took)
 		if i == count-1 {
@@ -118,13 +123,20 @@ func (c storageClient) ListingInRuns(ctx context.Context, dir string, e item.Ent
 	return item.Dirents(names), err
 }
 
-func (c storageClient) Probe(context.Context, string, item.Entry) error { c.calls(1); return nil }
-func (c storageClient) Spent(item.Key) int                              { return 0 }
-func (c storageClient) Lacks(string) bool                               { return false }
-func (c storageClient) MountOf(string) string                           { return "/" }
-func (c storageClient) ChunksPerRequest(string) uint32                  { return 1 }
-func (c storageClient) ValidatesInTurn(string) bool                     { return false }
-func (c storageClient) ChecksWays(string) bool                          { return false }
+func (c storageClient) Probe(context.Context, string, item.Entry) (err error) {
+	if c.now < c.outageEnds {
+		err = storage.ErrNothingRead
+	}
+	c.calls(1)
+	return err
+}
+
+func (c storageClient) Spent(item.Key) int             { return 0 }
+func (c storageClient) Lacks(string) bool              { return false }
+func (c storageClient) MountOf(string) string          { return "/" }
+func (c storageClient) ChunksPerRequest(string) uint32 { return 1 }
+func (c storageClient) ValidatesInTurn(string) bool    { return false }
+func (c storageClient) ChecksWays(string) bool         { return false }
 
 func (c storageClient) Check(context.Context, storage.Round) func(storage.Way) error { return nil }
 

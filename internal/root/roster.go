@@ -1,0 +1,93 @@
+package root
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// A reader that fails rests for firstRest, and four times as long after each further failure.
+const firstRest, longestRest = time.Second, time.Minute
+
+// A roster is what the root knows of how its readers do. It says which of them get chunks.
+type roster struct {
+	mu      sync.Mutex // guards the fields below
+	readers map[int]*standing
+	// behind counts the readers that owe a late reply.
+	behind int
+}
+
+// A standing is one reader's.
+type standing struct {
+	// reads counts the chunks that it has read, and late the replies that it has owed for long.
+	reads, late int
+	// rest is how long its latest rest is, and restEnds when that is over.
+	rest     time.Duration
+	restEnds time.Time
+	// reported says that the log has told of a rest.
+	reported bool
+}
+
+// of is called under ro.mu.
+func (ro *roster) of(node int) *standing {
+	if ro.readers[node] == nil {
+		if ro.readers == nil {
+			ro.readers = map[int]*standing{}
+		}
+		ro.readers[node] = new(standing)
+	}
+	return ro.readers[node]
+}
+
+// lags reports whether a reader owes a late reply, while at least half of so many do not. What most of them share is no reader's fault.
+func (ro *roster) lags(node, readers int) bool {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	return ro.of(node).late > 0 && 2*ro.behind <= readers
+}
+
+func (ro *roster) rests(node int, now time.Time) bool {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	return now.Before(ro.of(node).restEnds)
+}
+
+// addLate counts a late reply in or out.
+func (ro *roster) addLate(node, step int) {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	s := ro.of(node)
+	ro.behind -= min(s.late, 1)
+	s.late += step
+	ro.behind += min(s.late, 1)
+}
+
+// noteRead is told of each chunk that a node has read, however late. That ends its rest.
+func (ro *roster) noteRead(node int) {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	s := ro.of(node)
+	s.reads, s.rest, s.restEnds = s.reads+1, 0, time.Time{}
+}
+
+func (ro *roster) reads(node int) int {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	return ro.of(node).reads
+}
+
+// rest has other readers take a node's share, for least or longer.
+func (ro *roster) rest(node int, least time.Duration, now time.Time, why error) {
+	ro.mu.Lock()
+	s := ro.of(node)
+	isFirst := !s.reported
+	s.reported = true
+	if !now.Before(s.restEnds) {
+		s.rest = min(max(4*s.rest, least), longestRest)
+		s.restEnds = now.Add(s.rest)
+	}
+	ro.mu.Unlock()
+	if isFirst {
+		slog.Warn("a reader of storage has failed or is slow, and others take its share for a while", "node", node, "why", why)
+	}
+}
