@@ -99,6 +99,18 @@ func (s *session) changed(ctx context.Context, running runningJob) []string {
 	return files
 }
 
+// finalSummary waits a little for the counts of a node whose process is just being replaced.
+func finalSummary(ctx context.Context, running runningJob) (status.Summary, error) {
+	const patience, pause = 3 * time.Second, 200 * time.Millisecond
+	summary, err := running.Summary(ctx)
+	for began := time.Now(); summary.Ranks.Uncounted > 0 && time.Since(began) < patience && timed.Sleep(ctx, pause) == nil; {
+		if later, err := running.Summary(ctx); err == nil {
+			summary = later
+		}
+	}
+	return summary, err
+}
+
 // finish writes the files that were asked for, while the job's nodes still run.
 // It returns the report to show the user, if any.
 func (s *session) finish(ctx context.Context, running runningJob, ranksEnded time.Time) (string, error) {
@@ -115,7 +127,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	if s.quiet && s.report == "" {
 		return "", recordErr
 	}
-	summary, err := running.Summary(ctx)
+	summary, err := finalSummary(ctx, running)
 	if err != nil && s.report != "" {
 		return "", errors.Join(recordErr, fmt.Errorf("--report: %w", err))
 	} else if err != nil {

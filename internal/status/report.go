@@ -61,7 +61,7 @@ func (s Summary) advice(launch Launch) (lines []string) {
 	mendable := func(t Tree) bool { return !job.WithinAny(t.Dir, launch.InPlace) }
 	if i := slices.IndexFunc(r.Bypassed, mendable); i >= 0 {
 		lines = append(lines, launch.adviceOn(r.Bypassed[i]))
-	} else if !s.used() {
+	} else if !s.used() && r.Uncounted == 0 {
 		lines = append(lines, "if the ranks did start, nothing that they used was cached: name their software with --software, and put {treecache} before the path of their input")
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
@@ -100,6 +100,8 @@ func (l Launch) adviceOn(t Tree) string {
 func (r Report) verdict() string {
 	claim := "was used"
 	switch {
+	case !r.used() && r.Ranks.Uncounted > 0:
+		return "it is not known whether ranks read through the cache: " + count(r.Ranks.Uncounted, "node") + " gave no counts"
 	case !r.used() && r.Up < r.Nodes:
 		return "no rank read through the cache on the nodes that answered"
 	case !r.used():

@@ -34,3 +34,9 @@ func TestReadersAreAdvisedOnlyForShardsThatWaitedForTheRootsLink(t *testing.T) {
 	assert.Empty(t, advice(17, 16<<30, 2100), "every node's link had to carry all of it")
 	assert.Empty(t, advice(17, 2<<30, 21_000), "the root reads small files in any case")
 }
+
+func TestANodeThatGaveNoCountsIsNotTakenForUnused(t *testing.T) {
+	report := NewReport(Summarize(Job{Nodes: []Node{{Up: true, Mount: Mount{Uncounted: 1}}, {Up: true}}}), nil, Launch{})
+	assert.Contains(t, report.String(), "it is not known whether ranks read through the cache: 1 node gave no counts")
+	assert.Empty(t, report.Advice)
+}

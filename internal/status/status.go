@@ -64,6 +64,8 @@ type Mount struct {
 	// Takeovers counts the times that the mount process was replaced.
 	Takeovers int64 `json:"mount_restarts"`
 	Errors    int64 `json:"errors"`
+	// Uncounted is 1 if these counts could not be had, as while a process is being replaced.
+	Uncounted int64 `json:"uncounted,omitempty"`
 	// Killed counts the processes that the kernel has killed at the job's limit on RAM. Memory is what the mount process has of that, beside the cache.
 	Killed int64 `json:"killed_for_memory" sum:"highest"`
 	Memory int64 `json:"memory_bytes" sum:"highest"`

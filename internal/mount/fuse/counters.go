@@ -47,13 +47,15 @@ func (c *Counters) Inherit(earlier status.Mount) {
 	c.failures, c.written = earlier.Failures, earlier.Written
 }
 
-// Report fills in the mount's part of s.
+// Report fills in the mount's part of s. It can do so only once it has the mount.
 func (c *Counters) Report(s *status.Mount) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sums == nil {
+		s.Uncounted = 1
 		return
 	}
+	s.Uncounted = 0
 	s.Lookups, s.Misses, s.Listings = c.lookups.Load(), c.misses.Load(), c.listings.Load()
 	s.Requests, s.Opened, s.Reads = c.requests.Load(), c.opened.Load(), c.reads.Load()
 	// The bytes include those read ahead for ranks, unless no rank has come to read.
