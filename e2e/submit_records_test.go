@@ -88,3 +88,14 @@ me scontrol release $jobs; await idle; cd /shared; cat {plain,shared,wrapped,who
 		assert.Contains(t, c.file(t, name+".err"), `runs "/shared/fs/me/env/bin/python", which is live code; put `+"`treecache run --`")
 	}
 }
+
+func TestALookIntoAFrozenJobFromOutsideDoesNotCancelIt(t *testing.T) {
+	c := inCentre(t, `mkdir fs; install -d -o scientist backing/me{,/work}; bindfs backing fs; cd fs/me/work
+`+smallVenv+`env=/shared/fs/me/env
+me() { as-user TREECACHE_MEMORY=/shared/fs/me/cache SBATCH_OUTPUT=/shared/out PATH=$env/bin:$PATH "$@"; }
+me treecache submit -- sbatch -Q --wait --exclusive --wrap="srun /treecache$env/bin/python -c 'print(1)'; until [ -e /shared/go ]; do sleep 0.1; done" & job=$!
+await grep -qsx 1 /shared/out
+me srun --jobid=$(squeue -h -o %A) --overlap /treecache$env/bin/python -c 'print("seen")'
+touch /shared/go; wait $job; await idle; cd /shared; umount --lazy fs`, "treecache")
+	assert.Equal(t, "seen\n", c.stdout, c.stderr)
+}

@@ -80,6 +80,7 @@ func TestWhichErrorsFailAJob(t *testing.T) {
 	}{
 		"a walk":              {`touch $S/deep/er/new; find $D >/dev/null`, true},
 		"a short read":        {`head -c1 $D/deep/data; echo >>$F; wc -l <$D/deep/data`, true},
+		"an overlay":          {`mkdir $S/u $S/w $S/m; export D F S; unshare -Urm sh -c 'mount -t overlay o -o lowerdir=$D/deep,upperdir=$S/u,workdir=$S/w,xino=on $S/m; exec <$S/m/data; head -c1; echo >>$F; wc -l'`, true},
 		"a direct read":       {afterChange("os.O_DIRECT", `os.preadv(f, [mmap.mmap(-1, 1 << 20)], 32 << 20)`), true},
 		"a fault":             {afterChange("0", `m = mmap.mmap(f, 0, prot=1); m.madvise(mmap.MADV_RANDOM); m[32 << 20]`), true},
 		"a bare environment":  {`echo >>$F; env -i cat $D/deep/data`, true},

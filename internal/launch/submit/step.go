@@ -17,7 +17,11 @@ import (
 
 // CheckBareStep is for an srun at a site that no launch has wrapped. It fails if the step relies on the site's prefix in a frozen
 // job, and would yet run live code. A step that does not use the prefix is left alone, and so is one whose job cannot be told.
+// So is an srun from outside the job, which only looks into it.
 func CheckBareStep(ctx context.Context, srun procfs.Start) error {
+	if job.Getenv(srun.Environ, "SLURMD_NODENAME") == "" || job.Getenv(srun.Environ, "SLURM_JOB_ID") != os.Getenv("SLURM_JOB_ID") {
+		return nil
+	}
 	line, _ := cmdline.Parse(srun.Command) // or else it has no programs
 	_, ranks := line.Split()
 	searchPath := job.Getenv(srun.Environ, "PATH")

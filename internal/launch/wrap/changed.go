@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/software"
 )
@@ -34,7 +36,7 @@ func (c Cache) Installed() (*software.Installed, error) {
 }
 
 // AnswerChanged has Cache.Changed return what changed does, until ctx ends. Steps ask the
-// launcher, since only it can reach the job from a login node.
+// launcher, since only it can reach the job from a login node. A check costs storage hundreds of calls, so steps that follow each other closely share one.
 func (c Cache) AnswerChanged(ctx context.Context, changed func() []string) error {
 	listener, err := job.ListenIn(c.LauncherDir(), changedSocket)
 	if err != nil {
@@ -42,8 +44,13 @@ func (c Cache) AnswerChanged(ctx context.Context, changed func() []string) error
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	go func() {
+		var files []string
+		checks := rate.NewLimiter(rate.Every(10*time.Second), 6)
 		for step, err := listener.Accept(); err == nil; step, err = listener.Accept() {
-			_ = gob.NewEncoder(step).Encode(changed()) // the step may have given up
+			if checks.Allow() {
+				files = changed()
+			}
+			_ = gob.NewEncoder(step).Encode(files) // the step may have given up
 			_ = step.Close()
 		}
 	}()

@@ -3,6 +3,7 @@ package procfs
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -95,11 +96,17 @@ func (c Thread) ReadsElsewhere(ino uint64) bool {
 	if _, isRead := c.StartOf(call); !isRead {
 		return false
 	}
-	if _, read := c.OpenFile(call.Args[0]); read == 0 || read == ino {
+	mayBeIt := func(shown uint64) bool { return uint32(shown) == uint32(ino) } // an overlay puts its layer in the top bits
+	if _, read := c.OpenFile(call.Args[0]); read == 0 || mayBeIt(read) {
 		return false
 	}
 	maps := c.file("maps")
-	return maps != "" && !strings.Contains(maps, fmt.Sprintf(" %d ", ino))
+	for word := range strings.FieldsSeq(maps) {
+		if mapped, err := strconv.ParseUint(word, 10, 64); err == nil && word[0] != '0' && mayBeIt(mapped) { // an offset starts with zeros
+			return false
+		}
+	}
+	return maps != ""
 }
 
 // OpenFile returns the path of a file that c has open, and its inode number, or 0 before Linux 5.14.
