@@ -1,15 +1,16 @@
-# Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO
-Case: `history-small-caches-lose-midsize-files`. Group: `input`. Status: open.
+# Files of 600 kB that took 55% of small caches were fetched again
+
+Case: `history-small-caches-lose-midsize-files`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
-It has no script, and was not run itself. Its cause is that of [`input-mid-size-files-that-fit-are-lost`](input-mid-size-files-that-fit-are-lost.md), which has the fix, the test and the runs.
+**How it showed.** Four caches of 32 MiB, half of them on disk, served some files twice in six epochs. The bug had been marked fixed without being run.
 
-**Open again.** An independent tester (a model) ran its script at a7cbcbe9, and it still showed. That note follows.
+**Cause.** A log of each refusal showed stores that took no copy while only 60% of their room was in use. Second copies had given way, and left one file in each segment. To close such gaps on disk takes a free place and a load.
+A disk of under 32 MiB set no place aside, so compaction began only when none was left. And a burst of copies did not wait for the load.
 
-- Kind: other broken promise
-- Needs: the system's limits (data: caches of 32 to 64 MiB)
-- Promise: docs/promises.md (2): data that fits in 60% of the caches is served once. docs/edge-cases.md excepts only caches under 16 MiB.
-- Shows: expected one fetch of each file; got two, in 5 of 5 runs. The control is right in 2 of 2. Over 20 epochs storage served 1.08 times the input. With caches of 64 MiB a file was served three times, which is the limit (one run). No rank got an error. It fails at 57faf446 too (one run). Its journal page says that it was marked fixed without being run.
-- Cause: not traced. Inferred: the space that a cache sets aside, and the gaps between items of over half a segment, leave a small cache less than 55%.
-- Fix: count those losses when the cache is sized, or keep each file's only copy before any second copy. Add this size to `TestInputIsFetchedOnceIfItFitsAndCanBeReadThreeTimesIfNot`.
+**Fix.** A disk sets four places aside, or a quarter if that is less. While the cache is fragmented, `Keep` waits for compaction's loads, unless the disk is busy. A cache with under 64 MiB on disk so keeps up to 3 MiB less.
+
+**What failed.** Survivors from a segment on disk were first let borrow frames, as those in memory do. Three of four ranks then got an error in the first epoch, probably because a move that stopped half way left the root no frame to fetch into. That trial was not committed.
+
+**Test.** `TestMidsizeCopiesFillTheGapsThatOthersHaveLeft`.

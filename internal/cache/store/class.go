@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
@@ -35,6 +36,7 @@ const (
 func (s *Store) Keep(ctx context.Context, id item.ID) bool {
 	kept := s.SetClass(id, Last)
 	s.Settle(ctx)
+	s.closeGaps(ctx)
 	return kept || s.SetClass(id, Last) // the room may be on disk, and of no use until an older copy has moved there
 }
 
@@ -51,7 +53,6 @@ func (s *Store) Has(id item.ID) bool {
 // SetClass raises or lowers a copy, and reports whether it could. To Last it can while those take
 // less than Keepable, give or take the gaps between small ones. That may move many items.
 func (s *Store) SetClass(id item.ID, class Class) bool {
-	const mostCompactions = 9 // enough to free a whole segment
 	if class < Last {
 		return s.trySetClass(id, class)
 	}
@@ -94,6 +95,9 @@ func (s *Store) setClass(id item.ID, class Class) bool {
 	if !s.isLive(row) || s.index.isFinal(level) && class == Last {
 		return false
 	}
+	if Class(row.class.Load()) == class {
+		return true
+	}
 	for _, a := range s.homes(row) {
 		if !s.admit(a, class) {
 			return false
@@ -104,6 +108,11 @@ func (s *Store) setClass(id item.ID, class Class) bool {
 	s.countItem(row, -1)
 	row.class.Store(uint32(class))
 	s.countItem(row, 1)
+	for _, a := range s.homes(row) {
+		if class == Last && !slices.Contains(a.kept, id) {
+			a.kept = append(a.kept, id)
+		}
+	}
 	s.startSaving()
 	return true
 }

@@ -55,3 +55,49 @@ func TestAFullCacheOfSmallFilesDoesBoundedWorkForEachCopy(t *testing.T) {
 		}
 	})
 }
+
+// Mending keeps each copy again, after any pause of a peer.
+func TestACopyThatIsKeptAgainIsListedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testSize, testSize, nil)
+		for n, size := range []int{100, item.ChunkSize} {
+			f.Put(idOf(n), f.salt.Seal(nil, idOf(n), item.Answer{Body: make([]byte, size)}))
+			for range 5 {
+				require.True(t, f.SetClass(idOf(n), Last))
+			}
+		}
+		for range 5 {
+			require.True(t, f.SetClass(idOf(1), Transit))
+			require.True(t, f.SetClass(idOf(1), Last))
+		}
+		for _, a := range f.accounts {
+			require.LessOrEqual(t, len(a.kept), 1)
+		}
+	})
+}
+
+// Second copies lie between first ones, so those that give way leave gaps, and most of those are on disk.
+func TestMidsizeCopiesFillTheGapsThatOthersHaveLeft(t *testing.T) {
+	for _, length := range []int{150_000, 350_000, 600_000, 850_000} {
+		for seed := range uint64(2) {
+			synctest.Test(t, func(t *testing.T) {
+				const size, memory = 32 << 20, 16 << 20
+				f := newFixture(t, size, memory, &fakeDisk{bytes: make([]byte, size-memory)})
+				keep := func(n int) bool {
+					f.Put(idOf(n), f.salt.Seal(nil, idOf(n), item.Answer{Body: make([]byte, length)}))
+					return f.Keep(t.Context(), idOf(n))
+				}
+				full := 0
+				for ; int64((full+1)*(length+100)) <= f.Keepable(); full++ {
+					require.True(t, keep(full))
+				}
+				for _, n := range rand.New(rand.NewPCG(seed, 2)).Perm(full)[:full/2] {
+					f.SetClass(idOf(n), Transit)
+				}
+				for held := full - full/2; int64(held*length) < f.Keepable()*9/10; held++ {
+					require.True(t, keep(full+held), "beside %d of %d copies of %d bytes", held, full, length)
+				}
+			})
+		}
+	}
+}

@@ -88,10 +88,10 @@ func (t *tier) size() int { return len(t.owners) - int(t.barred.Load()) }
 func (t *tier) taken(class Class) int { return len(t.members[class]) }
 
 // floor is how many places are set aside for Transit copies. In memory the least is for a
-// reader's chunk, those just ahead of it, and the small items that go with them.
+// reader's chunk, those just ahead of it, and the small items that go with them. On disk it is for compaction.
 func (t *tier) floor() int {
 	if t.medium == onDisk {
-		return t.size() / 16
+		return max(t.size()/16, min(t.size()/4, 4))
 	}
 	return max(len(t.owners)/4, 4)
 }

@@ -66,7 +66,7 @@ func Open(local job.Local, memory *os.File) (*Store, error) {
 		s.enrol(a)
 	}
 	for row := range s.index.taken {
-		s.countItem(row, 1)
+		s.enter(row)
 	}
 	for l := range media {
 		for t, place := &s.tiers[l], s.places[l]; place > 0; place-- {
@@ -104,7 +104,14 @@ func (s *Store) countItem(row *slot, step int) {
 			a.keptBytes += int64(step) * [...]int64{inFirst, size - inFirst}[i]
 			a.movedBytes += int64(step) * size
 		}
-		if step > 0 && (class == Last || len(homes) > 1) {
+	}
+}
+
+// enter counts in an item that is new to its segments.
+func (s *Store) enter(row *slot) {
+	s.countItem(row, 1)
+	if homes := s.homes(row); Class(row.class.Load()) == Last || len(homes) > 1 {
+		for _, a := range homes {
 			a.kept = append(a.kept, row.item())
 		}
 	}
@@ -195,7 +202,7 @@ func (s *Store) put(id item.ID, sealed span, class Class) *account {
 	}
 	s.countItem(row, -1)
 	row.set(id, a, start, uint32(sealed.len()), class, marks)
-	s.countItem(row, 1)
+	s.enter(row)
 	if start == 0 || len(homes) > 1 {
 		s.startSaving()
 	}
