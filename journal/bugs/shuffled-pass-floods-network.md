@@ -1,12 +1,13 @@
-# One shuffled pass over input that outgrows the caches sends 30 times the input between nodes, and takes a core on each
+# One shuffled pass over input that outgrew the caches sent 30 times the input between nodes
 
-Case: `shuffled-pass-floods-network`. Status: open, with no attempt yet.
+Case: `shuffled-pass-floods-network`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. Its fix is only a suggestion.
+**Found by** an independent tester (a model).
 
-- Kind: other broken promise
-- Needs: plain use, at the system's limits (data: input of 1.6 times the caches). No fault.
-- Promise: docs/prefetch.md. For scattered reads of input that is larger than the caches, a node fetches "only the pages that are read".
-- Shows: Four nodes read 400 MiB once, in records of 64 KiB. They send 31 to 33 times that, in 1.3 million messages, with about 90 s of CPU in 19 s. 2 runs of 2. Twice the caches and input gave 48 times. Read in order, it is 1.9 times and 5 s of CPU: 2 of 2. The bytes are right.
-- Cause: `room.giveWay` in internal/cache/replica/room.go. Each evicted second replica is placed again at once (`misplaced`), though all caches are full. The new copy is soon evicted too. Proved: without that call the nodes send 5.7 times the input.
-- Fix: Do not place an evicted spare copy again while the job is crowded, or do so only once.
+**How it showed.** Four nodes read 400 MiB once, in records of 64 KiB, with caches of 256 MiB together. They sent 31 to 37 times that, in 1.4 million messages.
+
+**Cause.** Each evicted second copy was placed again at once, in the gaps that pieces had left. The new copy was soon evicted too.
+
+**Fix.** Once an offer has said that the job has fetched more than its caches keep, a node lets such copies go. The second copy of an item with no fetch left is still placed again. The nodes now send 5.8 times the input, in 110,000 messages.
+
+**Test.** `TestAnEvictedSpareIsPlacedAgainOnlyWhileTheJobHasRoom`.

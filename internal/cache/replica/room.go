@@ -95,6 +95,8 @@ type room struct {
 	clock, spent int64
 	// overflowed says that the job has had more vital copies than room, and that late ones are still here.
 	overflowed bool
+	// jobIsFull says that the job has fetched more than its caches keep.
+	jobIsFull bool
 }
 
 type pieceQueue struct {
@@ -226,6 +228,7 @@ func (r *room) takenFrom(lowest rank) (taken int64) {
 
 // reserve makes room for an offered copy, which may have yet to come, and reports whether it could.
 func (r *room) reserve(o protocol.Offer) bool {
+	r.jobIsFull = r.jobIsFull || o.Fresh && !o.Fits
 	if c := r.copies[o.ID]; c != nil {
 		if c.stake < o.Stake { // those before it do not know how little is left, and might give theirs up
 			r.misplaced(c)
@@ -270,7 +273,7 @@ func (r *room) giveWay(c *kept) (freed int) {
 		r.file(c, sole)
 		return 0
 	}
-	if r.giveUp(c.id); c.rank > surplus && c.rank < sole || c.rank == spareVital {
+	if r.giveUp(c.id); c.rank > surplus && c.rank < sole && !r.jobIsFull || c.rank == spareVital {
 		r.misplaced(c) // another node may have room
 	}
 	return c.size

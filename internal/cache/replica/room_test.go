@@ -88,3 +88,17 @@ func TestABudgetThatFallsDuringAnOfferCostsNoVitalCopy(t *testing.T) {
 	require.False(t, r.reserve(offerOf(1, protocol.Replaceable, 0)))
 	require.Contains(t, r.copies, vital.ID)
 }
+
+func TestAnEvictedSpareIsPlacedAgainOnlyWhileTheJobHasRoom(t *testing.T) {
+	for _, fits := range []bool{true, false} {
+		misplaced := false
+		r := room{cache: eightChunks{}, copies: map[item.ID]*kept{}, misplaced: func(*kept) { misplaced = true }}
+		for chunk := range uint32(9) {
+			o := offerOf(chunk, protocol.Replaceable, 1-int(chunk/8))
+			o.Fits = fits
+			require.True(t, r.reserve(o))
+		}
+		require.Len(t, r.copies, 8)
+		require.Equal(t, fits, misplaced)
+	}
+}
