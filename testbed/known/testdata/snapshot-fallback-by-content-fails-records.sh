@@ -16,6 +16,7 @@ user ../treecache snapshot save /mnt/shared/w --out /mnt/shared/snap/s >save.log
 cat >rank.py <<'P'
 import os, random, sys
 K = 1 << 16; records = [(k, at) for k in range(40) for at in range(0, 3 << 20, K)]; random.Random(1).shuffle(records); failed = 0
+print('rank has begun', flush=True)  # a read that fails part-way kills it
 for k, at in records:
     with open(f'{sys.argv[1]}/{k}', 'rb', 0) as f, open(f'/mnt/store/w/{k}', 'rb', 0) as true:
         try: failed += os.pread(f.fileno(), K, at) != os.pread(true.fileno(), K, at)
@@ -23,6 +24,6 @@ for k, at in records:
 print(f'rank: {failed} of {len(records)} reads failed')
 P
 user ../treecache local -q --nodes 1 --ranks 1 --cache-size 32MiB --no-remember --snapshot /mnt/shared/snap/s -- python3 rank.py {treecache}/mnt/shared/w >job.log 2>&1; status=$?
-grep -v WARN job.log | cut -c-480 | tail -n 3; grep -q '^rank: ' job.log || fail 'the job did not run'
+grep -v WARN job.log | cut -c-480 | tail -n 3; grep -q '^rank has begun' job.log || fail 'the job did not run'
 [ $status = 0 ] && grep -q '^rank: 0 ' job.log && { echo RIGHT; exit 0; }
 echo "WRONG: one pass over unchanged files failed, and the job exited $status"; exit 1
