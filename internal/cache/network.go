@@ -238,6 +238,9 @@ func (n *node) trimAccepted() {
 func (n *node) serve(p *mesh.Peer) {
 	view, _ := n.ledger.View()
 	p.Send(protocol.OpView, view.Append(nil))
+	if rooms := n.topology.Rooms(); rooms != nil { // the peer may have restarted since the root told of them
+		p.Send(protocol.OpRooms, rooms.Encode())
+	}
 	n.mesh.Report(p.Node, p.Serve(func(_ *link.Link, m link.Message) (err error) {
 		n.messages.Add(1)
 		switch m.Op {

@@ -218,6 +218,8 @@ func (c rootCache) Readings(ctx context.Context) map[int]root.Reading {
 	return readings
 }
 
+func (c rootCache) Weigh(rooms []byte) { c.do(func() { c.core.Weigh(rooms) }) }
+
 func (c rootCache) SeesShards() (sees bool) {
 	c.do(func() { sees = c.core.Router.SeesShards() })
 	return sees

@@ -169,6 +169,8 @@ func (f *fake) Crowded() (crowded bool) {
 
 func (f *fake) Renew(item.Key) {}
 
+func (f *fake) Weigh([]byte) {}
+
 func (f *fake) Readings(context.Context) map[int]Reading { return nil }
 
 func (f *fake) Search(context.Context, item.Key, Budget) (found bool, silent int, canKeep bool) {

@@ -36,6 +36,8 @@ const (
 type slidingWindow struct {
 	// longestStep has surveys come in time even if all disks fill.
 	longestStep int64
+	// firstStep, unless it is 0, has the first come in time even if the other caches are far smaller than this node's.
+	firstStep int64
 
 	mu sync.Mutex // guards the fields below
 	// size is how far a node may lead, and reach how far behind one can be and still be waited for.
@@ -110,7 +112,11 @@ func (w *slidingWindow) fetched(id item.ID, bytes int) (survey bool) {
 		w.stamps[id] = w.clock
 	}
 	w.clock, w.fetches = w.clock+int64(bytes), w.fetches+1
-	survey = !w.surveying && w.clock-w.surveyed > min(w.step(), w.longestStep)
+	due := min(w.step(), w.longestStep)
+	if w.surveyed == firstStamp {
+		due = min(due, cmp.Or(w.firstStep, due))
+	}
+	survey = !w.surveying && w.clock-w.surveyed > due
 	w.surveying = w.surveying || survey
 	return survey
 }

@@ -1,8 +1,10 @@
 package topology
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -13,13 +15,55 @@ const (
 	farReplicas  = 3
 )
 
-// Replicas returns the nodes that may keep an item, best first. They are next to
-// each other on the ring, so a replica shares items with only a few others. The
-// last few are across the ring, for when that whole stretch is lost or cut off.
+// golden is 2^64 divided by the golden ratio, as in Fibonacci hashing.
+const golden = 0x9e3779b97f4a7c15
+
+// Replicas returns the nodes that may keep an item, best first. They are next to each other on the ring, so a replica
+// shares items with only a few others. The last few are spread round the ring, for when that whole stretch is lost, cut off or full.
+// A node with more room may come before a small one: see Weigh.
 func (t *Topology) Replicas(id item.ID) []Node {
-	size := len(t.ring)
-	first, near := t.firstReplica(id), min(nearReplicas, size)
-	return append(t.walkRing(first, near), t.walkRing(first+max(size/2, near), min(farReplicas, size-near))...)
+	size, first, shares := len(t.ring), t.firstReplica(id), t.shares.Load()
+	nodes := make([]Node, 0, min(nearReplicas+farReplicas, size))
+	add := func(at int) {
+		for slices.Contains(nodes, t.ring[at%size]) {
+			at++
+		}
+		nodes = append(nodes, t.ring[at%size])
+	}
+	toss := binary.LittleEndian.Uint32(id[8:])
+	add(shares.taker(first, toss))
+	if nodes[0] == t.ring[first] {
+		first++
+	}
+	for at := first; len(nodes) < t.Near(); at++ {
+		add(at)
+	}
+	for far := t.farPoint(id); len(nodes) < cap(nodes); far += math.MaxUint64 / farReplicas {
+		at, _ := bits.Mul64(far, uint64(size))
+		toss *= golden >> 32
+		add(shares.taker(int(at), toss))
+	}
+	return nodes
+}
+
+// Near returns how many of an item's replicas are its first's neighbours. In a small job that is all of them.
+func (t *Topology) Near() int {
+	if len(t.ring) <= nearReplicas+farReplicas {
+		return len(t.ring)
+	}
+	return nearReplicas
+}
+
+// farPoint returns where an item's far replicas begin, as a fraction of the ring. It goes by the item's hash, so that what a lost
+// rack kept is spread thinly. A row's items have only so many points, which bounds the links of its nodes.
+func (t *Topology) farPoint(id item.ID) uint64 {
+	hash := binary.LittleEndian.Uint64(id[:])
+	if len(t.ring) <= fullMesh {
+		return hash
+	}
+	const step = math.MaxUint64 / fullMesh
+	row := uint64(t.firstReplica(id) / t.rowLength())
+	return hash/step*step + row*golden/fullMesh
 }
 
 // firstReplica returns a position on the ring.
@@ -28,18 +72,9 @@ func (t *Topology) firstReplica(id item.ID) int { return inLaps(id.Place(), len(
 // inLaps deals a file's chunks out to so many nodes, in laps, so that each gets an equal share. Each lap starts
 // somewhere else, or ranks whose shards are a whole number of laps apart would all turn to one node at once.
 func inLaps(chunk uint32, nodes int) int {
-	const golden = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio, as in Fibonacci hashing
 	size, place := uint64(nodes), uint64(chunk)
 	start, _ := bits.Mul64(place/size*golden, size)
 	return int((start + place) % size)
-}
-
-func (t *Topology) walkRing(from, count int) []Node {
-	nodes := make([]Node, count)
-	for i := range nodes {
-		nodes[i] = t.ring[(from+i)%len(t.ring)]
-	}
-	return nodes
 }
 
 // runLength is how many chunks in a row one reader takes. It reads those together, so they share
@@ -88,11 +123,12 @@ func (t *Topology) Deputy(root Node, id item.ID) Node {
 
 // Across is Proxy for a node that wants few links, even in a small job.
 func (t *Topology) Across(n Node, id item.ID) Node {
-	size := len(t.ring)
-	length := int(math.Ceil(math.Sqrt(float64(size))))
+	size, length := len(t.ring), t.rowLength()
 	at, row := int(t.places[n].ring), t.firstReplica(id)/length*length
 	if at/length*length == row {
 		return None
 	}
 	return t.ring[row+at%length%min(length, size-row)] // the last row may be short
 }
+
+func (t *Topology) rowLength() int { return int(math.Ceil(math.Sqrt(float64(len(t.ring))))) }

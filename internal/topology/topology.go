@@ -12,6 +12,7 @@ package topology
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -35,6 +36,8 @@ type Topology struct {
 	trees    int
 	// fanOut is that of the trees of machines, and innerFanOut of those inside one.
 	fanOut, innerFanOut int
+	// shares is nil until the ring is weighed.
+	shares atomic.Pointer[shares]
 }
 
 // A place says where a node is in machines, and on the ring.

@@ -164,6 +164,9 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 		return on(protocol.ReadRelay(body, n.Topology.Nodes()))(func(m protocol.Relay) { n.Router.Relayed(from, m) })
 	case protocol.OpStranded:
 		return on(protocol.ReadStranded(body, n.Topology.Nodes(), n.Topology.Trees()))(n.Router.PassStranded)
+	case protocol.OpRooms:
+		n.weigh(body)
+		return nil
 	case protocol.OpReply:
 		return n.Calls.Replied(from, body)
 	}

@@ -43,9 +43,9 @@ func encode(s status.Summary) []byte {
 	return text
 }
 
-// Readings gathers what each node's ranks have just read, and its room.
+// Readings gathers what each node's ranks have just read, and its room. The question has the rooms that the ring is weighed by.
 func (n *Node) Readings(done func(map[int]root.Reading)) {
-	n.surveyAll(protocol.OpLatest, nil, func(answers []byte) {
+	n.surveyAll(protocol.OpLatest, n.Topology.Rooms().Encode(), func(answers []byte) {
 		readings := map[int]root.Reading{}
 		for r := wire.NewReader(answers); r.More(); {
 			node := r.Below(n.Topology.Nodes())
@@ -53,6 +53,20 @@ func (n *Node) Readings(done func(map[int]root.Reading)) {
 		}
 		done(readings)
 	})
+}
+
+// Weigh has every node weigh the ring by a table that the root has published, unless this one has.
+func (n *Node) Weigh(rooms []byte) {
+	if n.weigh(rooms) {
+		n.Readings(func(map[int]root.Reading) {})
+	}
+}
+
+func (n *Node) weigh(rooms []byte) (news bool) {
+	if news = n.Topology.Rooms() == nil && n.Topology.Weigh(topology.ReadRooms(rooms, n.Topology.Nodes())); news {
+		n.Replica.PlaceAgain()
+	}
+	return news
 }
 
 // surveyAll puts a question to every node. Its first byte says what kind it is.
@@ -108,6 +122,7 @@ func (n *Node) gather(top topology.Node, question []byte, done func(answers []by
 	case kind == protocol.OpHolds:
 		add(n.count(protocol.ReadIDs(about)).encode())
 	case kind == protocol.OpLatest:
+		n.weigh(about)
 		n.Host.Serve(kind, nil, func(_ call.Outcome, ids []byte) {
 			add(wire.Writer(nil).Uint(uint64(n.Self)).Int(n.Cache.Room()).Bytes(ids))
 		})

@@ -51,13 +51,17 @@ func (k *Replica) Entrust(key item.Key, size int, terms Terms, done func()) {
 		t.offer.Holder = k.Self
 	}
 	k.fetched = max(k.fetched+int64(size), terms.JobFetched)
-	t.offer.Fits = k.fetched < int64(k.Topology.Nodes())*k.Cache.Keepable()/6*5
+	t.offer.Fits = k.fetched < k.jobKeepable()/6*5
 	k.entrusted.Push(t, t)
 	k.entrust(t, 0)
 }
 
 // Roomy reports whether the job has room for two copies of all that this root has fetched.
-func (k *Replica) Roomy() bool { return 2*k.fetched < int64(k.Topology.Nodes())*k.Cache.Keepable() }
+func (k *Replica) Roomy() bool { return 2*k.fetched < k.jobKeepable() }
+
+func (k *Replica) jobKeepable() int64 {
+	return int64(float64(k.Cache.Keepable()) / k.Topology.Share(k.Self))
+}
 
 // Readers returns the nodes other than its replicas that this root knows to have a copy of an item.
 func (k *Replica) Readers(id item.ID) []topology.Node {

@@ -141,7 +141,7 @@ func (k *Replica) Offered(o protocol.Offer, reply call.Reply) {
 // congested reports whether fresh copies had better go to the next replica. The root stops while too
 // much is unkept, so no replica may hold up much more than its share of that. Each item waits at two.
 func (k *Replica) congested() bool {
-	share := MaxUnkept(k.Cache.Memory(), k.Topology.Nodes()) / int64(k.Topology.Nodes())
+	share := int64(float64(MaxUnkept(k.Cache.Memory(), k.Topology.Nodes())) * k.Topology.Share(k.Self))
 	return k.backlog > max(3*share, 2*item.MaxSealed)
 }
 

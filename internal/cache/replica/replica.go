@@ -132,6 +132,9 @@ func (k *Replica) Distrust() {
 	}
 }
 
+// PlaceAgain is for when items' replicas have changed.
+func (k *Replica) PlaceAgain() { k.mending.due = true }
+
 // Shed gives up so many bytes of the copies that are in the way, and has their items placed again.
 // It spares only the first two copies of an item that has no fetch left.
 func (k *Replica) Shed(bytes int64, inTheWay func(item.ID) bool) {

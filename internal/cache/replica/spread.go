@@ -26,14 +26,15 @@ func (k *Replica) isLong(id item.ID, node topology.Node, by int) bool {
 }
 
 // takers returns the replicas to which the root may choose to send an item. The next copy goes only to a later one, so two are left for that.
+// Both copies should be near, or every node would come to watch every other, and mend after each fault.
 func (k *Replica) takers(id item.ID) []topology.Node {
 	sound := slices.DeleteFunc(k.Topology.Replicas(id), func(n topology.Node) bool { return n == k.Self || k.Health.Doubts(n) })
-	return sound[:max(len(sound)-2, 0)]
+	return sound[:max(min(len(sound)-2, k.Topology.Near()-1), 0)]
 }
 
 // busyReplicas returns the first few replicas of a new item, if the root had better send it to the one after them.
 func (k *Replica) busyReplicas(o protocol.Offer) []topology.Node {
-	if o.Holder != k.Self || o.Stake != protocol.Replaceable {
+	if o.Holder != k.Self || o.Stake != protocol.Replaceable || k.Topology.Rooms() != nil { // the next replica may be far smaller
 		return nil
 	}
 	rest, takers := o.Rest, k.takers(o.ID)

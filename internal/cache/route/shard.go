@@ -101,7 +101,7 @@ func (r *Router) Divert(id item.ID, roomy bool, isBusy func(item.ID, topology.No
 		if protocol.IsLocal(head.node) || s.Readers == nil {
 			return Shard{}
 		}
-		if roomy {
+		if roomy && r.Topology.Rooms() == nil {
 			replicas = replicas[1:] // as Entrust has it
 		} else {
 			s.Readers = nil // the root keeps the first copy, and the reader gets the chunk from the second

@@ -156,6 +156,8 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept fun
 
 func (c rootCache) Renew(key item.Key) { c.later(0, func() { c.core.Renew(salt.ID(key)) }) }
 
+func (c rootCache) Weigh(rooms []byte) { c.later(0, func() { c.core.Weigh(rooms) }) }
+
 func (c rootCache) Readings(ctx context.Context) map[int]root.Reading {
 	readings, _ := await(ctx, c.node, c.core.Readings)
 	return readings

@@ -54,7 +54,7 @@ func TLSConfig(key job.Key) (*tls.Config, error) {
 }
 
 // protocolVersion changes whenever nodes of two releases could misread each other.
-const protocolVersion = 11
+const protocolVersion = 12
 
 // hello is what each end says first.
 type hello struct {
