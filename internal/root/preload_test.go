@@ -1,8 +1,10 @@
 package root
 
 import (
+	"context"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +27,28 @@ func TestAPreloadPassesOverALargeFileThatIsDenied(t *testing.T) {
 		f.fault, f.root.Spec.Preloads = &item.Refusal{Errno: syscall.EACCES}, []string{large.Path}
 		require.NoError(f, f.root.preload())
 	})
+}
+
+// holes is storage on which only the first so many chunks of the large file have bytes.
+type holes struct {
+	*fake
+	data uint32
+}
+
+func (h holes) Range(ctx context.Context, key item.Key, file item.Entry, buf []byte) (answer, error) {
+	a, err := h.fake.Range(ctx, key, file, buf)
+	a.Hole = key.Index >= h.data
+	return a, err
+}
+
+func TestAPreloadNeedsNoRoomForHoles(t *testing.T) {
+	for data, fits := range map[uint32]bool{4: true, largeChunks / 2: false} {
+		withRoot(t, nil, func(f *fake) {
+			f.perOp, f.root.Storage, f.root.Spec.Preloads = time.Millisecond, holes{f, data}, []string{large.Path}
+			f.root.CacheSize = 4 << 20
+			f.root.meanRoom.Store(f.root.CacheSize)
+			err := f.root.preload()
+			require.Equal(f, fits, err == nil, err)
+		})
+	}
 }

@@ -95,3 +95,60 @@ func TestAPreloadGoesNoFasterThanReplicasTakeIt(t *testing.T) {
 	require.Greater(t, w.released-began, floor*9/10)
 	require.Less(t, took, floor*5/4)
 }
+
+// requireHeldForAll requires that ranks are released only when storage has given all of the input.
+func (w *world) requireHeldForAll(input []item.Key) {
+	for w.released == 0 {
+		w.step()
+	}
+	for _, key := range input {
+		require.Positive(w, w.fetches[salt.ID(key)], key)
+	}
+}
+
+func TestSmallFilesDoNotStandForTheLargeOnesAfterThem(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8, linkRate: 5e6})
+	input := w.files("input", 2000, 100)
+	for i := range 64 {
+		input = append(input, w.files(fmt.Sprint("input/shard", i), 4, item.ChunkSize)...)
+	}
+	w.spec.Ranks, w.spec.Paths = 400, []string{"/input"}
+	w.all[1].read([]item.Key{item.Start}, readPattern{})
+	w.requireHeldForAll(input)
+}
+
+func TestANewRootGoesOnWithTheHoldForSmallFiles(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8, storageRate: 100, fileOps: 3})
+	var input []item.Key
+	for dir := range 150 {
+		input = append(input, w.files(fmt.Sprint("input/", dir), 20, 100)...)
+	}
+	w.spec.Ranks, w.spec.Paths = 400, []string{"/input"}
+	w.all[1].read([]item.Key{item.Start}, readPattern{})
+	w.wait(15 * time.Second)
+	w.leader.pause()
+	w.requireHeldForAll(input)
+}
+
+// Requests pile up at the nodes on the way to a root that is paused, and one of those becomes the next.
+func TestWhatWaitedForANewRootDoesNotCrossItsLink(t *testing.T) {
+	t.Parallel()
+	const chunks = 1600
+	w := start(t, setup{nodes: 16, linkRate: 80e6, cache: 2 * GiB})
+	paused := w.leader
+	wholeLaunch{ranks: 100, stackChunks: 16, chunks: chunks, reads: inShards}.start(w, paused)
+	for w.released == 0 {
+		w.step()
+	}
+	paused.pause()
+	for _, n := range w.all {
+		n.taken = 0
+	}
+	w.finish()
+	t.Logf("the new root took %d MiB, slowest call %v", w.leader.taken/MiB, w.slowest)
+	require.Empty(t, w.errors)
+	require.Less(t, w.leader.taken, int64(chunks*MiB/5))
+	require.Less(t, w.slowest, 8*time.Second)
+}
