@@ -79,6 +79,24 @@ func (r *Router) referral(a asker, key item.Key, id item.ID) (_ protocol.Scope, 
 	return scope, few
 }
 
+// takeOver is for a flight that waited for the root, which this node has become. Its askers are referred as later ones
+// will be. Or else all that the job came to want meanwhile would cross this node's link twice, on its way from the replicas.
+func (r *Router) takeOver(f *flight) {
+	had := len(f.askers)
+	f.askers = slices.DeleteFunc(f.askers, func(a asker) bool {
+		scope, refers := r.referral(a, f.key, f.id)
+		if refers {
+			r.refuse(a.node, f.id, scope)
+		}
+		return refers
+	})
+	if had > 0 && len(f.askers)+len(f.waiters) == 0 {
+		r.fail(f, &protocol.Fail{Scope: protocol.Absent})
+	} else {
+		r.advance(f)
+	}
+}
+
 // IsAskedFor reports whether a peer waits for this node to send it an item.
 func (r *Router) IsAskedFor(id item.ID) bool {
 	f := r.flights.Get(id)

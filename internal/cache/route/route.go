@@ -208,7 +208,9 @@ func (r *Router) Follow(lead Lead) {
 		case f.stage == atStorage && !lead.Leading:
 			r.Storage.Interrupt(id)
 			r.advance(f)
-		case (f.stage == queued || f.stage == deferred) && lead.Leading, f.stage == asked && (lead.Leading || f.parent == former && former != lead.Root):
+		case (f.stage == queued || f.stage == deferred || f.stage == asked) && lead.Leading:
+			r.takeOver(f)
+		case f.stage == asked && f.parent == former && former != lead.Root:
 			r.advance(f)
 		}
 	}
