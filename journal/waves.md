@@ -50,5 +50,5 @@ With 1,600 readers among 200 files, the launch took 5.3, 5.7 and 5.3 s, against 
 
 - [Ranks that part ways after the watch](bugs/ranks-part-ways-late.md) are not helped, and that includes most programs that first import a large package or meet in `MPI_Init`.
 - A job whose first step loads nothing spends 2 s and its waves on that step.
-- There are no waves in a launch that is remembered or has a site's snapshot, even if those cover little, for a site's automatic cache, or in `treecache local`.
+- There are no waves for a site's automatic cache. Remembered launches and those with a site's snapshot [have them since](one-hold.md).
 - The guess goes by the time of a `stat`, so storage that is slow only at reading is overrated, [as for input](bugs/unheld-job-overloads-storage.md).

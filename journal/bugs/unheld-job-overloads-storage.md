@@ -1,5 +1,5 @@
 # A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO
-Case: `unheld-job-overloads-storage`. Section: 9. Status: open.
+Case: `unheld-job-overloads-storage`. Section: 9. Status: fixed.
 
 **Found by** an independent tester (a model), who followed up a note in [the pool of cores](../pool-of-cores.md).
 
@@ -8,6 +8,15 @@ They started at once, and got "did not arrive in time". With `--preload` the job
 
 **Cause.** `holdForInput` lets a job go on the time of its first stats alone, and takes a read to cost two of those. It has measured no read by then.
 
-**Fix.** None was tried. To measure reads first would cost every small job with named input at least a quarter of a second.
+**Fix.** Before a job of over 32 ranks is let start with no hold, the root node times chunks of the files that its sample has met (`root/slowreads.go`).
+It reads 2 at once, then 4, and so on, and lets the job start as soon as a round is quick enough to serve 8 reads for each rank in 25 s. Two rounds that are too slow, and last over 1.5 s each, make the job large.
 
-**Test.** The script, expected to fail.
+| option | verdict |
+|---|---|
+| take reads to be 32 times slower than stats | It passed the script. But with no forecast left to release them, all jobs of over 11 ranks would wait for their whole input. |
+| time one read | Not built. It cannot tell distant storage from slow storage. |
+| **rounds that double** | Quick storage costs two chunks. At 200 ms a read, the start came 1.2 s later. A pause of 3 s caused no hold, and a hung file cost 12.5 s. |
+
+**Not covered.** Jobs whose number of ranks is not known, input that outgrows the caches (a chunk would lose a pass), and input whose three sampled files have too few chunks to fill two such rounds.
+
+**Test.** `TestAJobOfMiddleSizeIsHeldIfStorageIsSeenToReadSlowly`.
