@@ -55,13 +55,13 @@ func (r *Root) timeRounds(chunks []item.Key, limit time.Duration) (slow bool) {
 
 // sampledChunks returns up to most of the input's whole chunks that no root has fetched. It returns none if they might be evicted unread.
 func (r *Root) sampledChunks(most int64) (chunks []item.Key) {
-	input, files := r.sampleWithFiles(r.inputs())
+	input, met := r.sampleWithEntries(r.inputs())
 	if !r.keeps(input) {
 		return nil
 	}
-	for _, f := range files {
-		for i := uint32(0); int64(i) < f.size/item.ChunkSize && int64(len(chunks)) < most; i++ {
-			if key := item.ChunkOf(f.file, i); r.Ledger.Fetches(r.id(key)) == 0 {
+	for _, s := range met {
+		for i := uint32(0); i+1 < s.Chunks() && int64(len(chunks)) < most; i++ {
+			if key := item.ChunkOf(s.path, i); r.Ledger.Fetches(r.id(key)) == 0 {
 				chunks = append(chunks, key)
 			}
 		}

@@ -1,5 +1,5 @@
 # On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second
-Case: `core-huge-directory-one-lookup-at-a-time`. Group: `later`. Status: open.
+Case: `core-huge-directory-one-lookup-at-a-time`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model), whose note follows.
 
@@ -20,6 +20,11 @@ A listing is the only other word of storage's on a name. So n names of a directo
 | waiting 4 s for the client to forget | It is a guess, and brings the wrong file back. Not built. |
 | `RESOLVE_CACHED`, to learn that the client lacks the name | It also fails for a name that a listing has cached. [It was rejected before](../remembered-launches.md#one-operation-on-fuse). |
 
-No launch can be refused for it, since neither the command nor the layout shows how many will read at once.
+**Fix.** On FUSE storage whose first stats take 10 ms or more, a job that is not held still waits until the huge directories of its input are listed (`root/flat.go`). A held job lists them anyway.
+The script's 800 reads then take 2.0 s. To list only once a crowd has come was weighed: the listing alone takes 21 of its 25 s.
 
-An independent tester (a model) agrees, by running the script (149 of 400 failed) and by reasoning: a plain lookup may give the wrong file, and the listing alone takes nearly the whole deadline.
+**Cost.** Such a job starts later by the listing, here 21 s, and at most 100 s. One that lists the directory itself loses nothing.
+
+**Not covered.** Input that `--path` does not name, a directory that the three ways of the sample miss, and one whose own size is over 8 MiB. Nearer storage needs over 2,500 readers at once, in a job that is not held.
+
+**Test.** `TestAHugeDirectoryOfInputOnDistantStorageIsListedBeforeRanksStart`.
