@@ -1,30 +1,34 @@
 package root
 
 import (
+	"iter"
+	"path"
+	"slices"
+	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
 )
 
-// Storage may answer a stat at once, and still be slow to read. So before a job of middle size is let start with no
-// hold, the root times a few chunks of its input. That can only add a hold, and on usual storage it takes two chunks.
+// Storage may answer its first stats at once, and still be slow to read. So before a job of middle size is let start with no
+// hold, the root times a few reads of its input. That can only add a hold, and on usual storage it takes two reads.
 
 const (
-	// Storage that cannot give readsPerSecond chunks is too slow to be allowed for. That leaves up to 32 ranks untried.
-	readsPerSecond = 10.24
+	// Storage that cannot serve fewestReads in a second is too slow to be allowed for. That leaves up to 32 ranks untried.
+	fewestReads = 10.24
 	// A round that is too slow counts only if it has lasted 1/slowShare of a request's patience. A shorter one may show only latency.
 	slowShare = 16
 )
 
-// readsTooSlowly reports whether storage is seen to take longer over so many chunks than a read may wait.
+// readsTooSlowly reports whether storage is seen to take longer over so many reads than one may wait.
 func (r *Root) readsTooSlowly(reads int64) bool {
 	patience := r.Spec.Patience()
-	if r.Spec.Ranks == 0 || float64(reads) <= readsPerSecond*patience.Seconds() {
+	if r.Spec.Ranks == 0 || float64(reads) <= fewestReads*patience.Seconds() {
 		return false
 	}
 	slow := new(event)
 	_ = r.within(r.ctx, patience/2, func() error { // a file that hangs shows nothing, and ranks may never want it
-		if r.timeRounds(r.sampledChunks(reads), patience/time.Duration(reads)) {
+		if r.timeRounds(r.itemsToTime, patience/time.Duration(reads)) {
 			slow.fire(nil)
 		}
 		return nil
@@ -32,18 +36,26 @@ func (r *Root) readsTooSlowly(reads int64) bool {
 	return slow.hasHappened()
 }
 
-// timeRounds reads ever more of chunks at once, until each takes under limit. It reports whether that has
+// timeRounds reads ever more of keys at once, until each takes under limit. It reports whether that does
 // not come about. It takes two long rounds to tell, since one may have met a pause.
-func (r *Root) timeRounds(chunks []item.Key, limit time.Duration) (slow bool) {
-	for n, long := 2, 0; n <= len(chunks) && !r.started(); {
+func (r *Root) timeRounds(keys iter.Seq[item.Key], limit time.Duration) (slow bool) {
+	var round []item.Key
+	size, long := 2, 0
+	for key := range keys {
+		if r.Ledger.Fetches(r.id(key)) == 0 {
+			round = append(round, key)
+		}
+		if len(round) < size {
+			continue
+		}
 		began := r.Scheduler.Now()
-		err := r.forEachKey(chunks[:n], n, func(key item.Key) error { return r.Cache.Await(r.ctx, key, item.Idle) })
+		err := r.forEachKey(round, size, func(key item.Key) error { return r.Cache.Await(r.ctx, key, item.Idle) })
 		took := r.Scheduler.Now().Sub(began)
-		switch chunks = chunks[n:]; {
-		case err != nil || took <= time.Duration(n)*limit:
+		switch round = nil; {
+		case err != nil || took <= time.Duration(size)*limit || r.started():
 			return false
 		case took < r.Spec.Patience()/slowShare:
-			n *= 2
+			size *= 2
 		default:
 			if long++; long == 2 {
 				return true
@@ -53,18 +65,41 @@ func (r *Root) timeRounds(chunks []item.Key, limit time.Duration) (slow bool) {
 	return false
 }
 
-// sampledChunks returns up to most of the input's whole chunks that no root has fetched. It returns none if they might be evicted unread.
-func (r *Root) sampledChunks(most int64) (chunks []item.Key) {
-	input, met := r.sampleWithEntries(r.inputs())
+// itemsToTime yields the whole chunks of the files that a sample of the input meets, or if
+// those have none, the input's files. It yields nothing that might be evicted unread.
+func (r *Root) itemsToTime(yield func(item.Key) bool) {
+	tops := r.inputs()
+	input, met := r.sampleWithEntries(tops)
 	if !r.keeps(input) {
-		return nil
+		return
 	}
-	for _, s := range met {
-		for i := uint32(0); i+1 < s.Chunks() && int64(len(chunks)) < most; i++ {
-			if key := item.ChunkOf(s.path, i); r.Ledger.Fetches(r.id(key)) == 0 {
-				chunks = append(chunks, key)
+	if met = slices.DeleteFunc(met, func(s sampled) bool { return s.Chunks() < 2 }); len(met) == 0 {
+		for _, top := range tops {
+			if input.files == 0 || !r.yieldFiles(top, yield) {
+				return
 			}
 		}
 	}
-	return chunks
+	for _, s := range met {
+		for i := range s.Chunks() - 1 {
+			if !yield(item.ChunkOf(s.path, i)) {
+				return
+			}
+		}
+	}
+}
+
+// yieldFiles yields the entries of the files below dir, and reports whether more are wanted.
+func (r *Root) yieldFiles(dir string, yield func(item.Key) bool) bool {
+	d, err := r.items(item.Idle).directory(r.ctx, dir)
+	if err != nil || r.started() {
+		return false
+	}
+	for _, n := range d.names {
+		p := path.Join(dir, n.Name)
+		if n.Type == syscall.DT_REG && !yield(item.EntryOf(p)) || n.Type == syscall.DT_DIR && !r.Spec.Saved(p) && !r.yieldFiles(p, yield) {
+			return false
+		}
+	}
+	return true
 }

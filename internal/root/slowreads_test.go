@@ -38,3 +38,14 @@ func TestAJobOfMiddleSizeIsHeldIfStorageIsSeenToReadSlowly(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallFilesAreTimedToo(t *testing.T) {
+	for perOp, held := range map[time.Duration]bool{10 * time.Millisecond: true, time.Millisecond: false} {
+		withRoot(t, nil, func(f *fake) {
+			f.perOp = perOp
+			took, _ := dataSet{f, []int{300, 10}, 500}.launch(240)
+			require.Equal(f, held, f.root.isLarge())
+			require.Equal(f, held, took > 100*time.Millisecond)
+		})
+	}
+}

@@ -8,7 +8,7 @@ They started at once, and got "did not arrive in time". With `--preload` the job
 
 **Cause.** `holdForInput` lets a job go on the time of its first stats alone, and takes a read to cost two of those. It has measured no read by then.
 
-**Fix.** Before a job of over 32 ranks is let start with no hold, the root node times chunks of the files that its sample has met (`root/slowreads.go`).
+**Fix.** Before a job of over 32 ranks is let start with no hold, the root node times reads of its input (`root/slowreads.go`): chunks of the files that its sample has met, or else small files.
 It reads 2 at once, then 4, and so on, and lets the job start as soon as a round is quick enough to serve 8 reads for each rank in 25 s. Two rounds that are too slow, and last over 1.5 s each, make the job large.
 
 | option | verdict |
@@ -17,6 +17,8 @@ It reads 2 at once, then 4, and so on, and lets the job start as soon as a round
 | time one read | Not built. It cannot tell distant storage from slow storage. |
 | **rounds that double** | Quick storage costs two chunks. At 200 ms a read, the start came 1.2 s later. A pause of 3 s caused no hold, and a hung file cost 12.5 s. |
 
+Small files were left out at first. The script of `new-root-ends-hold-early` then found its 240 ranks not held in one run of two, on storage of 100 operations a second.
+
 **Not covered.** Jobs whose number of ranks is not known, input that outgrows the caches (a chunk would lose a pass), and input whose three sampled files have too few chunks to fill two such rounds.
 
-**Test.** `TestAJobOfMiddleSizeIsHeldIfStorageIsSeenToReadSlowly`.
+**Test.** `TestAJobOfMiddleSizeIsHeldIfStorageIsSeenToReadSlowly` and `TestSmallFilesAreTimedToo`.
