@@ -13,6 +13,9 @@ type noReaders interface {
 	SeesShards() bool
 	MaySplit(string) bool
 	ReadUnvalidated(context.Context, item.Key, item.Entry, []byte) (item.Answer, int, error)
-	Validate(context.Context, item.Key, item.Entry) (item.Answer, error)
 	Allow(context.Context, int) error
+}
+
+func (*fake) Validate(context.Context, item.Key, item.Entry) (item.Answer, error) {
+	return item.Answer{}, nil
 }

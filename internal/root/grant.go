@@ -33,7 +33,7 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 		return r.read(r.ctx, f, buf, nil) // attributes and locks are no fetch
 	case f.row == nil: // it may be a miss
 		if err := g.await(); err != nil {
-			return item.Answer{}, err
+			return r.withoutGrant(f, err)
 		}
 	case f.row.Type != syscall.DT_DIR:
 		// To look up a listed name is no fetch either, so that goes on while the ledger
@@ -55,6 +55,17 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 		r.Ledger.Refund(r.id(f.key))
 	}
 	return answer, err
+}
+
+// withoutGrant returns why f has been refused its grant, unless it is for a range with no fetch left whose file has
+// changed. More fetches would not help then. A hedge may have found that, but only the root's own stat counts.
+func (r *Root) withoutGrant(f *fetch, why error) (item.Answer, error) {
+	if errors.Is(why, ledger.ErrSpent) && isRange(f.key) {
+		if answer, _ := r.Storage.Validate(storage.WithTurn(r.ctx, f.turn), f.key, f.base); answer.Errno == syscall.ESTALE {
+			return answer, nil
+		}
+	}
+	return item.Answer{}, why
 }
 
 // reserve has the ledger commit f's grant while f waits its turn. If this root is then lost, that

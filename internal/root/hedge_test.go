@@ -1,6 +1,7 @@
 package root
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"syscall"
@@ -135,4 +136,21 @@ func TestTheLastFetchOfAFailedGuessIsOfferedToAnotherNode(t *testing.T) {
 			assert.True(f, f.root.MayHedge(chunk, waited))
 		})
 	}
+}
+
+// overwritten is storage whose files have changed.
+type overwritten struct{ *fake }
+
+func (overwritten) Validate(context.Context, item.Key, item.Entry) (item.Answer, error) {
+	return stale, nil
+}
+
+func TestAChangeShowsThoughAHedgeHasTakenTheLastFetch(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.lose(chunk, 3)
+		f.root.Storage = overwritten{f}
+		require.NoError(f, f.demand(chunk))
+		got, _ := f.Read(chunk)
+		assert.Equal(f, syscall.ESTALE, got.Errno)
+	})
 }
