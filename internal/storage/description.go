@@ -42,6 +42,9 @@ func (d description) apply(first, now mountTable) mountTable {
 	}
 	table := maps.Clone(now)
 	for point, m := range now {
+		if planned := d.onlyPartOf(m); planned != nil {
+			m.plannedAt.Store(&planned.point)
+		}
 		switch covered := first.covering(point); {
 		case d.flaws[point] != "" && m.class == shared:
 			table[point] = &mount{point: point, fsType: m.fsType, class: unprovable, Client: fstype.Client{Flaw: d.flaws[point]}}
@@ -60,6 +63,22 @@ func (d description) apply(first, now mountTable) mountTable {
 		}
 	}
 	return table
+}
+
+// onlyPartOf returns the one mount of the planner's that is a part of m, or nil. Every root must give its files the same volume.
+func (d description) onlyPartOf(m *mount) (part *mount) {
+	if m.class != shared || d.storage[m.point] != nil {
+		return nil
+	}
+	for point, planned := range d.storage {
+		if strings.HasPrefix(point, m.point+"/") && planned.fsType == m.fsType && planned.origin == m.originOf(point) {
+			if part != nil {
+				return nil
+			}
+			part = planned
+		}
+	}
+	return part
 }
 
 // expects reports whether m is where the job has a mount, or could hide nothing of the job's.

@@ -10,3 +10,4 @@ Case: `core-other-address-drops-pins`. Group: `later`. Status: open.
 - Cause: pins.go:find needs the same `identity`, which has the source, so the root ignores the pins. description.shows accepts that same mount.
 - A fix to try: Accept a pin where the description shows the mount and the inode matches.
 - Against that fix, by the code: another server at the same path is accepted too, and the tops of two file systems often have one inode number. The planner's listing would then be served for other storage, with no error. It was not built.
+- A change time in nanoseconds, beside the inode number, would tell other servers apart. It would not tell a clone, whose files would then mix with the planner's pins in silence. That was not built either.
