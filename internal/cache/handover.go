@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -129,14 +130,27 @@ func (w waits) next(sample []item.Key, now mark, excused func(item.Key) bool) wa
 	return next
 }
 
-// watchStorage has the root race for what ranks wait for at storage, until the node stops.
-func (n *node) watchStorage() {
-	var demanded, stuck waits
+func noExcuse(item.Key) bool { return false }
+
+// errOrphaned ends the process. Nothing else ends a call that hangs, or frees those that wait for it. Its successor inherits the cache and the ledger.
+var errOrphaned = errors.New("its calls hang in a mount of storage that has been replaced")
+
+// watchStorage has the root race for what ranks wait for at storage, until the node stops or must end.
+func (n *node) watchStorage() error {
+	var demanded, stuck, orphans waits
 	var h hedger
 	for n.awaitFetch() {
 		time.Sleep(sampleEvery)
 		keys, now := rootCache{n}.Demanded(), n.mark()
-		demanded = demanded.next(keys, now, func(item.Key) bool { return false })
+		demanded, orphans = demanded.next(keys, now, noExcuse), orphans.next(n.root().Orphans(), now, noExcuse)
+		for _, w := range orphans {
+			if w.lasted >= replyLimit && len(demanded) > 0 {
+				return errOrphaned
+			}
+		}
+		if !n.spec.ManyMachines() {
+			continue
+		}
 		stuck = stuck.next(append(n.root().Stuck(), n.root().PutOff()...), now, func(key item.Key) bool {
 			return slices.ContainsFunc(n.root().MountPoints([]string{key.Path}), h.mounts.isRacing)
 		})
@@ -154,6 +168,7 @@ func (n *node) watchStorage() {
 			h.mounts.begin(point, func() { n.raceForMount(&h.mounts, point) })
 		}
 	}
+	return nil
 }
 
 // awaitFetch reports true once this node has a fetch under way, or false once it stops.

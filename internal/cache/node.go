@@ -166,8 +166,9 @@ func (n *node) run(control, peers net.Listener) error {
 		go n.mesh.Accept(peers, n.serveAccepted)
 	}
 	slog.Info("the cache process has started", "pid", os.Getpid(), "port", n.spec.Nodes[n.self].Port, "bytes", n.store.Capacity())
+	ended := make(chan error, 1)
+	go func() { ended <- n.watchStorage() }()
 	if n.spec.ManyMachines() {
-		go n.watchStorage()
 		go n.watchCPU()
 		go n.watchLink()
 		go n.answerSpeedTests()
@@ -178,6 +179,8 @@ func (n *node) run(control, peers net.Listener) error {
 		case <-lossy:
 			lossy = nil
 			n.do(n.core.Replica.Distrust)
+		case err := <-ended:
+			return err
 		case <-n.ctx.Done():
 			return nil
 		}

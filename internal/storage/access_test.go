@@ -73,6 +73,18 @@ func TestAStallDoesNotUseUpThePatienceForADenial(t *testing.T) {
 	assert.False(t, goesOn(unix.EIO, patience, patience/10))
 }
 
+func TestAnOutageIsWaitedOutForMostOfTheDeadline(t *testing.T) {
+	t.Parallel()
+	const patience = time.Hour
+	goesOn := func(errno unix.Errno, lasted time.Duration) bool {
+		r := &Reader{patience: patience, config: Config{Deadline: 3 * patience}}
+		return (&call{Reader: r, ctx: t.Context(), giveUp: time.Now().Add(patience - lasted)}).backOff(&opError{"stat", "/file", errno})
+	}
+	assert.True(t, goesOn(unix.EIO, patience*3/2))
+	assert.False(t, goesOn(unix.EIO, 2*patience))
+	assert.False(t, goesOn(unix.ESTALE, patience*3/2))
+}
+
 func TestDenialByAnACLOnSharedStorageIsAnAnswer(t *testing.T) {
 	s := onTmpfs(t)
 	s.write("a", "a")

@@ -207,6 +207,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 
 func (c *call) retry(attempt func() error) error {
 	for {
+		c.progress.table.Store(c.mounts.latest.Load())
 		err := attempt()
 		c.void = c.void || c.delivered && isGone(err)
 		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff(err) {
@@ -253,10 +254,18 @@ func (c *call) backOff(failure error) bool {
 	end := c.giveUp
 	if errors.Is(failure, errUnexplained) && c.paused < c.patience {
 		end = end.Add(c.patience)
+	} else if isOutage(failure) {
+		end = end.Add(max(c.config.Deadline*3/5-c.patience, 0)) // a wait for the next fetch may come first, and the rank must still hear the cause
 	}
 	c.backoff = min(max(2*c.backoff, firstBackoff), longestBackoff)
 	c.paused += c.backoff
 	return time.Now().Before(end) && timed.Sleep(c.ctx, c.backoff) == nil
+}
+
+// isOutage reports whether storage has failed an operation in a way that says nothing of the file.
+func isOutage(failure error) bool {
+	op, ok := errors.AsType[*opError](failure)
+	return ok && !isDenial(op.err) && !isGone(op.err)
 }
 
 // spend waits until the budget allows one more storage operation.

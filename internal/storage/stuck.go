@@ -15,6 +15,8 @@ type progress struct {
 	steps atomic.Int64
 	// seen is what steps was when Stuck last looked, or -1.
 	seen int64
+	// table is the mounts as its latest attempt began.
+	table atomic.Pointer[mountTable]
 }
 
 // underway holds the calls that have yet to end.
@@ -60,6 +62,24 @@ func (r *Reader) Underway() []item.Key {
 	r.underway.mu.Lock()
 	defer r.underway.mu.Unlock()
 	return slices.Collect(maps.Values(r.underway.calls))
+}
+
+// Orphans returns the items whose calls are in an attempt that began on a mount which has since been replaced.
+func (r *Reader) Orphans() (keys []item.Key) {
+	now, _ := r.mounts.current() // which is nil after a failure
+	r.underway.mu.Lock()
+	defer r.underway.mu.Unlock()
+	for p, key := range r.underway.calls {
+		then := p.table.Load()
+		if then == nil || *then == nil {
+			continue
+		}
+		was := then.covering(key.Path)
+		if m := now[was.point]; m != nil && m.id != 0 && was.id != 0 && m.id != was.id && m.fsType == was.fsType {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // Stuck returns the items whose calls have only failed, or waited for one operation, since it was

@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 // A mountWatch keeps a mountTable current.
 type mountWatch struct {
+	// latest is table, as of the last call of current.
+	latest atomic.Pointer[mountTable]
+
 	mu sync.Mutex // guards all below
 	fd int        // signals each change of the kernel's table
 	// The kernel's table at the start and now, and the latter as the job's description has it.
@@ -47,6 +51,7 @@ func (w *mountWatch) current() (mountTable, error) {
 			w.first = table
 		}
 		w.kernel, w.table, w.covers = table, w.described.apply(w.first, table), covers
+		w.latest.Store(new(w.table))
 	}
 	return w.table, nil
 }

@@ -9,6 +9,6 @@ Case: `recovery-remounted-root`. Section: 10. Status: fixed.
 
 **Fix.** A kept handle is passed over if the mount table has another live mount in its place. That costs a `poll` for each use of a handle.
 
-**Still open.** Calls that were already stuck in the old mount stay stuck, and so may others that wait for their turn at the same path. If the mount is replaced before the root has handed over, nothing ends that but the old client's death. This is from reading the code, and was not run.
+Calls that were already stuck in the old mount were [mended later](remounted-root-calls-stay-stuck.md).
 
 **Test.** `TestAReplacedMountIsNotReadAgain`, seen to fail without the fix.

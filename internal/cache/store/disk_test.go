@@ -528,7 +528,7 @@ func TestCopiesWaitForADiskThatWritesTheJobsFilesButNotForEver(t *testing.T) {
 				defer resume()
 				defer time.AfterFunc(lasts, resume).Stop()
 				kept := f.keep(0, 40)
-				require.Equal(t, lasts < longestWait, kept == 40, kept)
+				require.Equal(t, lasts < time.Hour, kept == 40, kept)
 				require.LessOrEqual(t, time.Since(began), longestWait+busyAfter)
 			})
 		})
