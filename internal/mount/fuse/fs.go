@@ -46,9 +46,7 @@ type fileSystem struct {
 	// inherited has, by its ID, since when the call of each request has waited that an earlier mount process has left.
 	inherited map[uint64]time.Time
 	calls     calls
-	// reading counts the reads that are under way.
-	reading     atomic.Int64
-	mostReading int64
+	room      room
 	// minorVersion is that of the kernel's FUSE.
 	minorVersion uint32
 	// secret begins the names of blanks, in the top directory. Each ends with a number
@@ -72,7 +70,7 @@ func newFileSystem(st *state, root view.Node, o Options, beforeWait func()) *fil
 	}
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(st, root, o.Numbering), locks: newLockTable(st),
-		guard: guard.New(o.Dir, o.Ranks, o.Counters.fail), callers: st.callers, mostReading: mostReading(), awaitCall: procfs.Thread.AwaitPathCall,
+		guard: guard.New(o.Dir, o.Ranks, o.Counters.fail), callers: st.callers, room: room{roomSize: nodesRoom()}, awaitCall: procfs.Thread.AwaitPathCall,
 		beforeWait: beforeWait, writeChecks: rate.NewLimiter(20, 200), secret: fmt.Sprintf("%016x%016x", st.key[0], st.key[1]),
 	}
 	fs.deadlines = deadline.NewTracker(o.Patience, deadline.Config{

@@ -1,10 +1,8 @@
 package fuse
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -30,15 +28,6 @@ func (s *server) answerRead(r request, arrived time.Time, buf []byte, marks *ato
 	}
 }
 
-// mostReading returns how many reads may be under way before any more that are ahead of need are refused. At its
-// own limit the kernel would hold those back, where they have no deadline, with all the ranks that need their pages.
-var mostReading = sync.OnceValue(func() int64 {
-	usersLimit := int64(maxBackground)
-	text, _ := os.ReadFile("/sys/module/fuse/parameters/max_user_bgreq") // a container may hide it
-	_, _ = fmt.Sscan(string(text), &usersLimit)
-	return min(usersLimit, maxBackground) * 3 / 4
-})
-
 // openedToRun is the kernel's mark on a file that execve has opened.
 const openedToRun = 0x20
 
@@ -52,8 +41,9 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 	w, n := fs.begin(&in.InHeader)
 	w.Arrived = arrived
 	setRange(&w.Question, in)
-	defer fs.reading.Add(-1)
-	if fs.reading.Add(1) > fs.mostReading && w.IsReadAhead() {
+	ctx, leave := fs.room.enter(w, in.Unique)
+	defer leave()
+	if ctx == nil {
 		return 0, fuse.EIO // which no program gets
 	}
 	counted := !isRankFile(n)
@@ -65,9 +55,9 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 		if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) == 0 {
 			return nil
 		}
-		return file.ReadAt(w, buf, int64(in.Offset))
+		return file.ReadAt(ctx, buf, int64(in.Offset))
 	})
-	if errors.Is(err, item.ErrCostlyGuess) { // no rank sees this
+	if errors.Is(err, item.ErrCostlyGuess) || err != nil && ctx != w && errors.Is(context.Cause(ctx), errNoRoom) { // no rank sees this
 		w.Finish(nil, item.Entry{})
 		return 0, fuse.EIO
 	}

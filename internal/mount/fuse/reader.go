@@ -115,10 +115,14 @@ func (s *server) read(rd *reader) {
 			// Programs do not expect EINTR from a file, and every request has a
 			// deadline. After this answer the kernel sends no more interrupts.
 			s.refuse(r, unix.ENOSYS)
-		case h.Opcode == opRead && !paging && (byWarmer || queued(s.fd)):
-			// A request has no deadline until it is read, so the reader empties the queue first.
+		case h.Opcode == opRead && !paging && s.delegated.Load() < s.fs.room.fewestReads() && (byWarmer || queued(s.fd)):
+			// A request has no deadline until it is read, so the reader empties the queue first. But it must not outrun the room's refusals.
 			own := s.keep(rd, r, time.Now())
-			s.delegate(func() { s.settle(own) })
+			s.delegated.Add(1)
+			s.delegate(func() {
+				s.settle(own)
+				s.delegated.Add(-1)
+			})
 		default:
 			own := s.keep(rd, r, time.Now()) // the inbox may pass to another reader
 			rd.answering.Store(h.Unique)

@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"bytes"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,9 +54,12 @@ func (r request) payload() int {
 	return 0
 }
 
-// kernelReplies hold the reply to any read of the kernel's own choosing. Hundreds of those
-// may wait at once, and would in time touch all of as many of the large buffers.
-var kernelReplies = sync.Pool{New: func() any { return new([view.KernelRead + headroom]byte) }}
+// kernelReplies hold the replies to reads of the kernel's own choosing, by the logarithm of their size. Hundreds of
+// those may wait at once, and would in time touch all of as many of the large buffers.
+var kernelReplies [bits.UintSize]sync.Pool
+
+// replySize returns the size of the buffer for a payload, which is a power of two and the headroom.
+func replySize(payload int) int { return 1<<bits.Len(uint(max(payload, headroom)-1)) + headroom }
 
 // answer replies to r, which was read from the kernel at the given time. The marks are its cell's, and may be nil if the reply is short.
 func (s *server) answer(r request, arrived time.Time, marks *atomic.Uint32) {
@@ -65,9 +69,17 @@ func (s *server) answer(r request, arrived time.Time, marks *atomic.Uint32) {
 	}
 	var buf []byte
 	if r.payload() <= view.KernelRead {
-		small := kernelReplies.Get().(*[view.KernelRead + headroom]byte)
-		defer kernelReplies.Put(small)
-		buf = small[:]
+		size := replySize(view.KernelRead) // which is more than any attribute
+		if r.header().Opcode == opRead {
+			size = replySize(r.payload())
+		}
+		pool := &kernelReplies[bits.Len(uint(size-headroom))]
+		small, kept := pool.Get().(*[]byte)
+		if !kept {
+			small = new(make([]byte, size))
+		}
+		defer pool.Put(small)
+		buf = *small
 	} else {
 		large := buffer.Get()
 		defer large.Release()

@@ -38,8 +38,10 @@ type server struct {
 	protocol *fuse.ProtocolServer
 	readers  [cores.MostLookers]reader
 	// taken counts the requests that have been read.
-	taken   atomic.Uint64
-	pending pending
+	taken atomic.Uint64
+	// delegated counts the reads that workers have been given, and have yet to answer.
+	delegated atomic.Int64
+	pending   pending
 	// owed are inherited requests, until the server starts. waiting is told when one has to wait.
 	owed    []cell
 	waiting chan struct{}
