@@ -70,3 +70,16 @@ func TestAControlGroupWithTooFewThreadsIsRefusedByName(t *testing.T) {
 		for most in 45 1000; do echo $most | tee /sys/fs/cgroup/pids.max >/sys/fs/cgroup/pids/pids.max; cached -- echo ran 2>&1 || :; done`)
 	assert.Regexp(t, `^.*threads on this machine, but .*pids.max is \d\d\nran\n$`, r.ok(t))
 }
+
+func TestUnderATightControlGroupANodeHasItsThreadsBeforeRanksStart(t *testing.T) {
+	t.Parallel()
+	r := underThreadLimit(t, 4, `mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/pids; cd /sys/fs/cgroup
+		echo 1000 | tee pids.max >pids/pids.max; echo max 0 | tee pids.events >pids/pids.events; chmod 666 pids.events pids/pids.events
+		cached --storage-calls 50 -- bash -c 'ps -o nlwp= $(pgrep -f "[c]ache-process /"); pgrep -cf "[w]arm-files"; echo max 1 | tee pids.events >pids/pids.events'`)
+	var threads, warmers int
+	_, err := fmt.Sscan(r.ok(t), &threads, &warmers)
+	require.NoError(t, err)
+	assert.Greater(t, threads, 50)
+	assert.Equal(t, 1, warmers)
+	assert.Contains(t, r.stderr, "was refused at the control group's pids.max of 1000")
+}

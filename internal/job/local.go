@@ -27,6 +27,8 @@ type Local struct {
 	// Incarnation is random and not 0. It stays the same while the supervisor
 	// lives, which shows that what was written under it is current.
 	Incarnation uint64
+	// HoldsThreads says that ranks may leave this process no more threads, so it must make them before it is ready.
+	HoldsThreads bool
 }
 
 // Prefix is where the node serves.

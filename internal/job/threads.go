@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"runtime"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,11 +22,36 @@ func GroupThreads(root fs.FS) (most, left int) {
 	return most, left
 }
 
+// GroupsRefusals returns how often this process's control groups have refused a thread.
+func GroupsRefusals(root fs.FS) (refusals int64) {
+	for dir := range controlGroups(root, "pids") {
+		refusals += numberAfter(textOf(root, dir+"/pids.events"), "max ")
+	}
+	return refusals
+}
+
+// AmpleThreads is the least limit under which a node need not be sparing.
+const AmpleThreads = 4096
+
 // HasAmpleThreads reports whether a node may spend a thread on each core just to keep it awake.
 func HasAmpleThreads() bool {
-	const ample = 4096
 	var users unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &users) // never fails
 	groups, _ := GroupThreads(os.DirFS("/"))
-	return users.Max >= ample && groups >= ample
+	return users.Max >= AmpleThreads && groups >= AmpleThreads
+}
+
+// HoldThreads has the runtime make so many threads that are idle. It keeps those for later work, and would crash if it were refused one then.
+func HoldThreads(threads int) {
+	var made, ended sync.WaitGroup
+	made.Add(threads)
+	for range threads {
+		ended.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			made.Done()
+			made.Wait()
+		})
+	}
+	ended.Wait()
 }

@@ -150,6 +150,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.
 	if err != nil {
 		return err
 	}
+	if local.HoldsThreads {
+		helper.Start()
+	}
 	if err := hold.wait(); err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ const (
 type childConfig struct {
 	Node, CacheSize, DiskReserve int64
 	Incarnation                  uint64
-	IgnoreTerm                   bool
+	IgnoreTerm, HoldsThreads     bool
 	// Passed says which of the descriptors from heartbeatFD are there.
 	Passed [usersFD + 1 - heartbeatFD]bool
 }
@@ -94,6 +94,7 @@ type child struct {
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
 	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, DiskReserve: n.DiskReserve, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
+	o.HoldsThreads = n.host.holdsThreads && !n.isReady() // later, ranks may have left just enough for a replacement to start
 	start := func() (err error) {
 		if ctx.Err() != nil {
 			return ctx.Err()

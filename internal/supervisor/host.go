@@ -67,19 +67,21 @@ type Host struct {
 	// CacheSize is each node's.
 	CacheSize int64
 
-	cacheMemory int64  // how much of each node's cache is in RAM
-	share       int64  // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
-	threadLimit uint64 // of ranks
-	verdict     verdict
-	hadRanks    atomic.Bool // of any kind
-	users       guard.Users // set if there is an overseer; it stays open, for WasUsed
-	spec        *os.File    // encoded once for all children
-	environ     []string    // the children's environment
-	timerSlack  time.Duration
-	ignoreTerm  bool
-	restartable bool   // see Config.JobFile
-	state, disk string // see Config
-	notify      func(format string, args ...any)
+	cacheMemory   int64  // how much of each node's cache is in RAM
+	share         int64  // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
+	threadLimit   uint64 // of ranks
+	verdict       verdict
+	hadRanks      atomic.Bool // of any kind
+	users         guard.Users // set if there is an overseer; it stays open, for WasUsed
+	spec          *os.File    // encoded once for all children
+	environ       []string    // the children's environment
+	timerSlack    time.Duration
+	ignoreTerm    bool
+	holdsThreads  bool
+	refusedBefore int64  // job.GroupsRefusals at the start
+	restartable   bool   // see Config.JobFile
+	state, disk   string // see Config
+	notify        func(format string, args ...any)
 	// throttle is a semaphore that bounds how many children start, or nodes are released, at one time.
 	throttle chan struct{}
 
@@ -105,17 +107,19 @@ func Start(c Config) (*Host, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Host{
-		CacheSize:   c.CacheSize,
-		environ:     childEnviron(len(c.Slots)),
-		timerSlack:  timerSlack(len(c.Slots)),
-		threadLimit: load.ranksThreadLimit(),
-		ignoreTerm:  c.IgnoreTerm,
-		restartable: c.JobFile != "",
-		state:       state,
-		disk:        c.Disk,
-		notify:      c.Notify,
-		throttle:    make(chan struct{}, runtime.GOMAXPROCS(0)),
-		stop:        stop,
+		CacheSize:     c.CacheSize,
+		environ:       childEnviron(len(c.Slots)),
+		timerSlack:    timerSlack(len(c.Slots)),
+		threadLimit:   load.ranksThreadLimit(),
+		ignoreTerm:    c.IgnoreTerm,
+		holdsThreads:  load.holdsThreads(),
+		refusedBefore: job.GroupsRefusals(os.DirFS("/")),
+		restartable:   c.JobFile != "",
+		state:         state,
+		disk:          c.Disk,
+		notify:        c.Notify,
+		throttle:      make(chan struct{}, runtime.GOMAXPROCS(0)),
+		stop:          stop,
 		verdict: verdict{
 			onFailure: c.Failed, onOccupied: c.Occupied, overseer: c.Overseer,
 			ranks: map[*os.File]*Node{}, runsOf: map[*os.File]job.Runs{}, hosted: map[job.Runs]int{},
@@ -124,6 +128,9 @@ func Start(c Config) (*Host, error) {
 	// The supervisor needs at most one core for each node. With more, Go's idle threads
 	// wake each other and disturb the ranks.
 	runtime.GOMAXPROCS(min(cap(h.throttle), len(c.Slots)))
+	if h.holdsThreads {
+		job.HoldThreads(spareThreads)
+	}
 	if err := h.claim(state, c); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -188,6 +195,10 @@ func (h *Host) Close() error {
 	go func() { missed <- h.isMissed() }()
 	h.RefuseRanks(true)
 	h.failRunningRanks()
+	if root := os.DirFS("/"); h.holdsThreads && job.GroupsRefusals(root) > h.refusedBefore {
+		most, _ := job.GroupThreads(root)
+		h.notify("a thread or process was refused at the control group's pids.max of %d, of which treecache holds a part; raise it if ranks have failed", most)
+	}
 	h.stop()
 	h.running.Wait()
 	_ = h.spec.Close() // it may be nil

@@ -42,9 +42,12 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	proc.IgnoreRanksSignals(o.IgnoreTerm)
 	startLog(o.Node)
 	liftThreadLimit()
+	if o.HoldsThreads {
+		job.HoldThreads(threadsToHold(os.Args[1], spec))
+	}
 	in := Inheritance{
 		Local: job.Local{
-			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, DiskReserve: o.DiskReserve, Incarnation: o.Incarnation,
+			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, DiskReserve: o.DiskReserve, Incarnation: o.Incarnation, HoldsThreads: o.HoldsThreads,
 			Disk: o.file(diskFD, dir.Cache()), RestartState: o.file(restartStateFD, "legacy"), Ledger: o.file(ledgerFD, "ledger"),
 		},
 		Cache:     o.file(cacheFD, "arena"),

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/mountholder"
 	"kestrel.example/treecache/internal/sys/procfs"
 )
@@ -67,7 +68,31 @@ func (l Load) threads() (all, later int) {
 	if l.Nodes > 0 && job.HasAmpleThreads() {
 		later += runtime.NumCPU() + few // which keep cores awake
 	}
+	if l.holdsThreads() {
+		later += storage.BlockedCalls + (processes+1)*spareThreads
+	}
 	return launcherAndSupervisor + min(cores, l.Nodes) + l.Nodes*processes*few + l.Ranks + later, later
+}
+
+// holdsThreads reports whether the node makes its threads before ranks start, since nothing stops them short of a tight limit. A control
+// group has no soft limit, and that of a rank in a user namespace leaves out the threads outside. Each of several nodes would hold a root's.
+func (l Load) holdsThreads() bool {
+	groups, _ := job.GroupThreads(os.DirFS("/"))
+	return l.Nodes == 1 && (groups < job.AmpleThreads || l.InPlace && os.Getuid() != 0 && !job.HasAmpleThreads())
+}
+
+// spareThreads are what each process that holds threads has for calls that block, besides those to storage.
+const spareThreads = 6
+
+// threadsToHold returns how many idle threads this process needs, as the child that runs command.
+func threadsToHold(command string, spec *job.Spec) int {
+	switch cores := runtime.GOMAXPROCS(0); command {
+	case CacheCommand:
+		return spec.StorageCalls + max(cores, storage.BlockedCalls) + spareThreads
+	case MountProcessCommand:
+		return 2*cores + 2*spareThreads // some are tied to cores, or to its children
+	}
+	return spareThreads
 }
 
 // threadsForCores returns how many a node makes to use so many cores: one on each for the cache process, two for the
@@ -119,7 +144,7 @@ func processIDs() int {
 
 // AffordableCalls returns enough calls at once for storage that is far away, or fewer under a tight limit on threads, since each takes one.
 func AffordableCalls() int {
-	return min(max(threadLimit()/16, job.DefaultStorageCalls/4), job.DefaultStorageCalls)
+	return min(max(threadLimit()/16, storage.BlockedCalls), job.DefaultStorageCalls)
 }
 
 // threadLimit returns the lower of `ulimit -u` and the control group's pids.max.

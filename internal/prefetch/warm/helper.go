@@ -71,6 +71,9 @@ func NewHelper(prefix string, cores []int) (*Helper, error) {
 // Mounted says that the mount is there.
 func (h *Helper) Mounted() { close(h.mounted) }
 
+// Start starts the process before it has work, and returns once it has its threads.
+func (h *Helper) Start() { h.start() }
+
 func (h *Helper) run(prefix string, orders *os.File, started chan struct{}) error {
 	defer orders.Close()
 	announce := sync.OnceFunc(func() { close(started) })
