@@ -133,3 +133,12 @@ srun --overlap -N1 -n1 -w n2 treecache run -q -- true; echo $?; touch go; wait
 JOB`)
 	assert.Equal(t, "0\n", c.stdout)
 }
+
+func TestARunPassesOnAHostWhoseSSHHasDropped(t *testing.T) {
+	c := inCentre(t, notedSSH+pausing+`echo n1 n2 n3 | tr ' ' '\n' >hosts
+on n1 as-user sh -c 'eval "$(treecache start -q --hosts hosts --remote-shell noted-ssh)"; pause
+	ssh n2 "TREECACHE_CACHE='"'\$TREECACHE_CACHE'"' bin/treecache run -- cat {treecache}/shared/storage/env/data"; echo $?; treecache stop; echo $?' &
+paused; kill -KILL $(cat ssh-n2)
+resume; wait $!; await clean`)
+	assert.Equal(t, "cached\n0\n0\n", c.stdout)
+}

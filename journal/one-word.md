@@ -20,6 +20,6 @@ Errors that come in during the dismissal still fail the job, but no host is take
 ## Costs
 
 - A job with one broken host that it would have left idle is now refused.
-- A run fails if it outlives its launcher, or if its host has lost touch with that. `ssh` has a session of its own, and SIGUSR1 and SIGUSR2 blocked, so that a scheduler's warning does not cause this.
+- A run fails if it outlives its launcher, or if its host has lost touch with that, [by the tree too](bugs/farm-fails-after-idle-node-is-down.md). `ssh` has a session of its own, and SIGUSR1 and SIGUSR2 blocked, so that a scheduler's warning does not cause this.
 - A script's end still grows with the hosts that are down, by 10 s for every 512. On the simulated clock, 257 of 9,600 cost 15 s, where they cost over 90 s.
 - Orders and the tree's questions have a new field, and a run's socket has new words. A run always becomes the build that started its cache, so nothing mixes them.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -22,6 +23,7 @@ import (
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
+	"kestrel.example/treecache/internal/sys/timed"
 )
 
 func init() {
@@ -146,7 +148,13 @@ func forStep(cache wrap.Cache, command []string) (wrap.Cache, error) {
 	if err := installed.CheckSaved(stepOf(job.MarkedFor(command, cache.Prefix), cache.Prefix)); err != nil {
 		return cache, err
 	}
-	if cache.OnStorage = installed.Changed(); len(cache.OnStorage) > 0 {
+	// A step that needs only what is cached must start while storage stalls.
+	const lookTime = 10 * time.Second
+	var stalled error
+	if cache.OnStorage, stalled = timed.Call(lookTime, func() ([]string, error) { return installed.Changed(), nil }); stalled != nil {
+		notify("storage does not answer, so this step uses its software as it was when the cache started")
+		return cache, nil //nolint:nilerr // the rest is advice
+	} else if len(cache.OnStorage) > 0 {
 		notify("packages were installed in %s, or removed, after the cache started, so this step reads it from storage; "+
 			"start the cache again to cache it", firstFew(cache.OnStorage))
 	}

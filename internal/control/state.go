@@ -40,6 +40,8 @@ type State struct {
 	Doubts int `json:",omitempty"`
 	// Signalled says that its agent has had SIGTERM, and so needs orders every second to believe that the launcher lives.
 	Signalled bool `json:",omitempty"`
+	// Deaf says that it has waited in vain for orders on its stream.
+	Deaf bool `json:",omitempty"`
 	// Ended says that its agent has cleaned up.
 	Ended bool `json:",omitempty"`
 }

@@ -44,6 +44,8 @@ type Tree struct {
 	// State returns this host's, in answer to a Barrier and RefuseRanks. End carries out the launcher's last orders.
 	State func(Orders) State
 	End   func(Ending)
+	// Take is given the orders that Tell brings, before State is.
+	Take func(Orders)
 	// HasRanks reports whether any process here needs the cache.
 	HasRanks func() bool
 
@@ -60,6 +62,8 @@ type question struct {
 	RefuseRanks bool
 	End         Ending
 	Within      time.Duration
+	// Orders, if set, is their whole Line.
+	Orders string
 	// Dismissed says that the host which asks has had its last orders.
 	Dismissed bool
 }
@@ -74,16 +78,27 @@ type Answer struct {
 // Ask gives o's Barrier, RefuseRanks and End to the hosts at places, by way of a few of those at heads. So it is
 // a host that finds another to be down, and not the launcher, which may have no route to any.
 func (t *Tree) Ask(heads, places []int, o Orders) map[int]Answer {
-	return t.ask(heads, places, o, askTime)
+	return t.ask(heads, places, o.asked(askTime))
+}
+
+// Tell is Ask that gives the hosts all of o, and always has their states sent back.
+func (t *Tree) Tell(heads, places []int, o Orders) map[int]Answer {
+	q := o.asked(askTime)
+	q.Orders = o.Line()
+	return t.ask(heads, places, q)
+}
+
+func (o Orders) asked(within time.Duration) question {
+	return question{Barrier: o.Barrier, RefuseRanks: o.RefuseRanks, End: o.End, Within: within}
 }
 
 // Glance is Ask for hosts that are expected to be silent. Those that are come back Unknown.
 func (t *Tree) Glance(heads, places []int, o Orders) map[int]Answer {
-	return t.ask(heads, places, o, glanceTime)
+	return t.ask(heads, places, o.asked(glanceTime))
 }
 
-func (t *Tree) ask(heads, places []int, o Orders, within time.Duration) map[int]Answer {
-	g, cancel := t.newGathering(context.Background(), question{Barrier: o.Barrier, RefuseRanks: o.RefuseRanks, End: o.End, Within: within})
+func (t *Tree) ask(heads, places []int, q question) map[int]Answer {
+	g, cancel := t.newGathering(context.Background(), q)
 	defer cancel()
 	var calls sync.WaitGroup
 	for i, branch := range split(places, min(len(heads), width)) {
@@ -122,7 +137,11 @@ func (t *Tree) gather(ctx context.Context, q question) map[int]Answer {
 		if q.Dismissed && own.Standing == attended && t.HasRanks() { // it may have been cut off when those were given
 			own.Standing = busy
 		}
-		if q.Barrier > 0 {
+		o, isTold := ParseOrders(q.Orders)
+		if isTold {
+			t.Take(o)
+		}
+		if q.Barrier > 0 || isTold {
 			own.State = t.State(Orders{Barrier: q.Barrier, RefuseRanks: q.RefuseRanks})
 		}
 		g.answers[t.Own] = own

@@ -41,6 +41,7 @@ func (f *Fleet) describe(d description) error {
 		}
 	}
 	close(f.described)
+	go f.desk.Relay(f.stopping)
 	return nil
 }
 

@@ -93,6 +93,7 @@ func (f *Fleet) track(m message) (lost bool) {
 		return false
 	}
 	f.NoteLoss()
+	f.desk.NoteDeaf(m.host)
 	f.forward("lost touch with " + m.host + ": " + m.detail)
 	return true
 }

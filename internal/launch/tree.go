@@ -43,7 +43,7 @@ func (a *agent) joinTree(r *relay.Relay, pass string, desc *description) (*contr
 	}
 	tree := &control.Tree{
 		Dial:  dialAgent(network, pass, func(place int) string { return desc.Relays[place] }),
-		Hosts: len(desc.Relays), Own: a.launcher.Place, State: a.launcher.StateAt, End: a.launcher.End, HasRanks: a.hasRanks,
+		Hosts: len(desc.Relays), Own: a.launcher.Place, State: a.launcher.StateAt, End: a.launcher.End, Take: a.launcher.Take, HasRanks: a.hasRanks,
 	}
 	r.Share(func(conn net.Conn) {
 		if c, err := network.Server(conn); err == nil {

@@ -1,6 +1,6 @@
 # After a host's `ssh` has dropped, each later `run` there waits 30 s and fails
 
-Case: `dropped-ssh-fails-later-tasks`. Status: open.
+Case: `dropped-ssh-fails-later-tasks`. Status: fixed.
 
 **Found by** an independent tester (a model), from the code of [`sigterm-fails-later-tasks`](sigterm-fails-later-tasks.md).
 
@@ -8,6 +8,6 @@ Case: `dropped-ssh-fails-later-tasks`. Status: open.
 
 **Cause.** A run passes only on [the launcher's word](../one-word.md), and no new stream is attached to bring it.
 
-**Fix.** None yet. The launcher could attach a new stream, as a branch's new head does. It has not been tried.
+**Fix.** Such a host [gets its orders by the tree](farm-fails-after-idle-node-is-down.md).
 
-**Test.** The script, expected to fail.
+**Test.** `TestARunPassesOnAHostWhoseSSHHasDropped`.

@@ -147,23 +147,29 @@ func (c *Contact) detach(match func(io.Writer) bool) {
 
 // obey carries out all of o but its End.
 func (c *Contact) obey(o control.Orders) {
+	c.Take(o)
+	if s, _, _ := c.now(); o.Barrier > s.Barrier {
+		c.StateAt(o)
+		c.send()
+	}
+}
+
+// Take carries out all of o but its Barrier and End. It does not wait for a stream.
+func (c *Contact) Take(o control.Orders) {
+	c.missedBeats.Store(0)
 	for id, ruling := range o.Rulings {
 		if ruling.Why != "" {
 			c.local.Fail(id, ruling.Why)
 		}
 	}
 	c.mu.Lock()
-	doubts, answered := c.orders.Doubts, c.state.Barrier
+	doubts := c.orders.Doubts
 	if o.Seq > c.orders.Seq {
 		c.orders = o
 	}
 	c.mu.Unlock()
 	if h := c.Nodes.Load(); h != nil && o.Doubts > doubts && slices.Contains(o.Witnesses, c.Host) {
 		h.AskStorage()
-	}
-	if o.Barrier > answered {
-		c.StateAt(o)
-		c.send()
 	}
 }
 

@@ -78,10 +78,17 @@ func (c *Contact) awaitWord(read func(control.Orders) (failure string, passed bo
 			return nil
 		}
 		hasNews := func() bool { _, later, _ := c.now(); return later.Seq > o.Seq || c.dismissed.Load() }
-		if isLast || !timed.Poll(runs.Patience, hasNews) {
+		if isLast || !timed.Poll(runs.Pause, hasNews) && !c.askAgain(runs.Patience-runs.Pause, hasNews) {
 			return runs.ErrNoWord
 		}
 	}
+}
+
+// askAgain has the launcher send its orders by another route, and reports whether hasNews then holds in time.
+func (c *Contact) askAgain(patience time.Duration, hasNews func() bool) bool {
+	c.change(func(s *control.State) { s.Deaf = true })
+	go c.send() // which may wait for ever
+	return timed.Poll(patience, hasNews)
 }
 
 // rulingOn reports whether the launcher will fail any of the runs, and whether it is sure to fail none.

@@ -53,7 +53,7 @@ func (d *Desk) Dismiss(end control.Ending) {
 	d.Note(func(j *verdict.Job) { j.EndsNow = end == control.Now })
 	var heads, due []string
 	for _, name := range namesWhere(d.Job(), isPresent) {
-		if slices.Contains(d.offStream, name) {
+		if slices.Contains(d.offStream, name) || d.isDeaf(name) {
 			due = append(due, name)
 		} else {
 			heads = append(heads, name)
@@ -201,6 +201,7 @@ func (d *Desk) askAfresh(silent []string, o control.Orders, judge func(verdict.J
 	for _, name := range silent {
 		switch shown := d.hearAnswer(name, answers); shown {
 		case control.Present:
+			d.NoteDeaf(name)
 		case control.Gone, control.Unknown: // a dead agent leaves its state in a file
 			unsettled = append(unsettled, name)
 		default:

@@ -36,8 +36,8 @@ type fakeJob struct {
 	noShells bool
 	// mayRunOn is what RanOtherSteps was given.
 	mayRunOn []string
-	// endings and refusing have what hosts have been told by way of the tree.
-	endings, refusing sync.Map
+	// endings, refusing and told have what hosts have been told by way of the tree.
+	endings, refusing, told sync.Map
 
 	mu     sync.Mutex // guards the rest
 	states []control.State
@@ -52,7 +52,7 @@ func startJob(t *testing.T, hosts int, wraps bool, late ...string) *fakeJob {
 	var names []string
 	for place := range hosts {
 		names = append(names, fmt.Sprint("n", place))
-		f.trees = append(f.trees, &control.Tree{Dial: f.dial, Own: place, End: func(e control.Ending) { f.endings.Store(place, e) }, State: func(o control.Orders) control.State {
+		f.trees = append(f.trees, &control.Tree{Dial: f.dial, Own: place, Take: func(o control.Orders) { f.told.Store(place, o) }, End: func(e control.Ending) { f.endings.Store(place, e) }, State: func(o control.Orders) control.State {
 			if o.RefuseRanks {
 				f.refusing.Store(place, true)
 			}
@@ -68,6 +68,7 @@ func startJob(t *testing.T, hosts int, wraps bool, late ...string) *fakeJob {
 	f.Note(func(j *verdict.Job) { j.Wraps = wraps })
 	f.Begin("/prefix", late)
 	go f.CopyOrders(f, t.Context().Done())
+	go f.Relay(t.Context().Done())
 	return f
 }
 
@@ -466,4 +467,30 @@ func TestTheLauncherWaitsForHostsToCleanUpButNotForTheDead(t *testing.T) {
 			assert.Equal(t, want, f.AwaitsOnlyTheDead())
 		})
 	}
+}
+
+func TestHostsThatNoLongerHearTheirStreamGetTheirOrdersByTheTree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hosts, down = 600, 100
+		f := startJob(t, hosts, true)
+		for place := 3; place < hosts; place++ {
+			f.silence(place, control.Present)
+		}
+		f.silence(down, control.Down)
+		f.checkUpTo(1)
+		time.Sleep(time.Minute)
+		began := time.Now()
+		f.checkUpTo(2)
+		assert.Less(t, time.Since(began), stragglerWait, "only the first barrier waits for their streams")
+		synctest.Wait()
+		for place := 3; place < hosts; place++ {
+			if o, told := f.told.Load(place); place != down && assert.True(t, told, place) {
+				assert.EqualValues(t, 2, o.(control.Orders).Passed, place)
+			}
+		}
+		require.NoError(t, f.stop())
+		synctest.Wait()
+		ending, _ := f.endings.Load(hosts - 1)
+		assert.Equal(t, control.Now, ending)
+	})
 }

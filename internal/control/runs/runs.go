@@ -28,6 +28,8 @@ const (
 	Patience = 30 * time.Second
 	// beat is how often those that work on a verdict show that they live. It may take longer than Patience, since it waits for hosts.
 	beat = 5 * time.Second
+	// Pause is a silence in which a beat has been missed.
+	Pause = beat + 2*time.Second
 )
 
 // These are the lines that a Book sends. Any other is a failure.
