@@ -84,53 +84,81 @@ release`)
 }
 
 // The first job has only the prefix, and the second has its environment in place.
-func TestTheCodeThatFrozenSymlinksLeadToIsFrozenToo(t *testing.T) {
-	c := asFreezer(t, `store=~/.cache/uv; mkdir -p $store/{fast,other} $packages/fast ~/{common,deeper,results} ~/env/{conda-meta,condabin,pkgs/p} src
-edit() { echo "version = $1" | tee $store/fast/__init__.py ~/env/pkgs/p/packed.py ~/common/tools.py ~/deeper/deep.py ~/settings.py >src/own.py; echo $1 | tee ~/results/n >~/beside; }
-edit 1; ln -s $store/fast/__init__.py $packages/fast; ln -s ~/env/pkgs/p/packed.py $PWD/src/own.py $packages
-touch ~/common/__init__.py; ln -s ../common lib; ln -s ../deeper/deep.py ~/common; ln -s ~/settings.py ~/results .
+func TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo(t *testing.T) {
+	c := asFreezer(t, `store=~/.cache/uv; mkdir -p $store/{a/fast,b/one-1.dist-info} $packages/fast ~/{common,results} ~/env/{conda-meta,condabin,pkgs/p,envs/e} src
+edit() { echo "version = $1" | tee $store/{a/fast/__init__,b/one}.py ~/env/{pkgs/p/packed,envs/e/other}.py ~/common/{model,case}.py >src/own.py; echo $1 | tee ~/results/n $store/a/fast/n >~/common/n; }
+edit 1; ln -s $store/a/fast/* $packages/fast; ln -s $store/b/one.py ~/env/pkgs/p/packed.py $PWD/src/own.py $packages
+echo 'import model; print(model.version)' >~/common/fit.py; ln -s ~/common/{fit,case}.py ~/env/envs/e/other.py ~/results .
 cat >train.py <<'END'
-import os, fast, packed, own, settings, lib.tools, lib.deep
-print(*(m.version for m in (fast, packed, own, settings, lib.tools, lib.deep)), *(open(f"{os.path.dirname(__file__)}/{n}").read().strip() for n in ("results/n", "../beside")))
+import os, fast, one, packed, other, own, case
+here = os.path.dirname(__file__)
+print(*(m.version for m in (fast, one, packed, other, own, case)), *(open(d + "/n").read().strip() for d in (fast.__path__[0], here + "/results", here + "/../common")))
 END
-held a --software . <<<'try -- srun python train.py'
+held a --software . <<<'try -- srun python train.py; try -- srun python fit.py; try --path ~/common/case.py -- srun python train.py'
 SBATCH=--exclusive held b --software . <<'END'
 try -- srun python train.py
 try -- srun --chdir={treecache}$PWD sh -c '~/env/bin/python -I -c "import fast, own; print(fast.version, own.version)"'
 END
-truncate -s 2G ~/huge.so; ln -s ~/huge.so ~/common
-held c --software . </dev/null 2>/shared/logs/c.err || echo unsubmitted >/shared/logs/c.out
-edit 22; rm -r $store ~/common/huge.so
+edit 22; rm -r $store
 release`, "treecache", "shared-nodes")
-	assert.Equal(t, "1 1 1 1 1 1 22 22\n1 1 1 1 1 1 22 22\n1 1\nunsubmitted\n", c.stdout, c.stderr)
-	assert.Contains(t, c.stderr, "--exclude /shared/fs/me/code/lib")
+	const all = "1 1 1 1 1 1 1 22 22\n"
+	assert.Equal(t, all+"1\n1 1 1 1 1 22 1 22 22\n"+all+"1 1\n", c.stdout, c.stderr)
+	assert.Equal(t, 2, strings.Count(c.stderr, "NOT frozen"), "only the results are named: %s", c.stderr)
 }
 
-// The last two jobs have the links in place.
-func TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed(t *testing.T) {
-	c := asFreezer(t, `mkdir -p ~/{runs/{a,b,c},sets/a/part,common/{nets,parts},tools,kit} src
-touch ~/runs/{plot.py,{a,b,c}/{train.py,log}} ~/sets/a/{,part/}download.sh ~/common/parts/__init__.py
-edit() { echo "v = $1" | tee ~/common/{nets/net,loss,unused}.py ~/kit/__init__.py >~/tools/tool.py; echo $1 | tee ~/{runs/a/n,sets/a/part/n} >~/kit/n; }
-edit 1; ln -s ~/runs ~/tools ~/kit ~/common/train.py src; ln -s ~/sets/a src/data; ln -s a ~/runs/latest; echo 22 >~/runs/b/n; truncate -s 2G ~/sets/a/huge
-mkdir -p $packages/tracker ~/common/tracker/{kept,gone}; touch $packages/tracker/__init__.py ~/common/tracker/{kept,gone}/train.py
-echo 'from nets import net' >~/common/model.py; echo 'import loss' >~/common/parts/__init__.py
-cat >~/common/train.py <<'END'
-import os, sys, model, parts, tracker
-here = os.path.dirname(__file__); sys.path.append(here)
-from tools import tool
-print(model.net.v, parts.loss.v, tool.v, *(open(f"{here}/{n}/n").read().strip() for n in ("kit", "runs/a", "runs/latest", "data/part")))
-print(*sorted(os.listdir(here + "/runs")))
-assert os.listdir(os.path.dirname(os.path.realpath(model.__file__)) + "/tracker") == ["kept"]
+// The first job has its environment in place, and the second has only the prefix.
+func TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed(t *testing.T) {
+	c := asFreezer(t, `mkdir -p ~/{build,tool/nets,near,kit,vendor/repo/src/pkg,db/scripts,runs/{a,b},closed} ~/env/share
+edit() {
+	build ~/build/libmodel.so $1; echo "int version(void); int main(void) { return !printf(\"$1 %d\\n\", version()); }" | gcc -include stdio.h -xc - -L ~/build -lmodel '-Wl,-rpath,$ORIGIN' -o ~/build/model
+	printf '#!/usr/bin/env python\nfrom nets import net; print(%d, net.v)\n' $1 >~/tool/tool.py
+	echo "import os, sys; sys.path.append(sys.path[0] + '/../vendor/repo/src'); import pkg; print($1, pkg.v)" >~/near/near.py
+	echo "v = $1" | tee ~/{tool/nets/net,kit/__init__,vendor/repo/src/pkg/__init__,closed/lab}.py ~/db/table >~/ref.fa
+}
+edit 1; touch ~/db/scripts/download.sh ~/runs/{a,b}/train.py; chmod +x ~/tool/tool.py; chmod 311 ~/closed
+ln -s ~/{build/model,near/near.py,vendor,runs,closed/lab.py} .; ln -s ~/tool/tool.py ~/env/bin/tool; ln -s ~/{db,ref.fa} ~/env/share; ln -s ~/kit $packages
+cat >train.py <<'END'
+import os, sys, kit, lab
+print(kit.v, lab.v, *(open(sys.prefix + "/share/" + n).read().split()[-1] for n in ("db/table", "ref.fa")), *os.listdir(os.path.dirname(__file__) + "/runs"))
 END
-echo 'import os, kit; from tools import tool; print(kit.v, tool.v); open(os.path.dirname(__file__) + "/runs/a/new", "w")' >src/write.py
 (while [ ! -e ~/stop ]; do echo >>~/runs/a/log; sleep 0.05; done) &
-held a --software . --software ~/tools <<<'try --path ~/sets --in-place ~/tools -- srun python src/train.py'
-held b --software src --software ~/tools <<<'try --in-place src -- srun python src/write.py'
-held c --software src <<<'try --in-place src -- srun python src/write.py'
-touch ~/stop; wait; edit 22; ln -sfn b ~/runs/latest; rm -r ~/runs/c ~/common/tracker/gone; mv ~/sets/a/part ~/moved; ln -s ~/moved ~/sets/a/part
-release`)
-	assert.Equal(t, "1 1 1 1 22 22 22\na b latest plot.py\n1 1\n1 22\n", c.stdout, c.stderr)
-	assert.Equal(t, 1, strings.Count(c.stderr, "add --software /shared/fs/me/tools\n"), c.stderr)
+job='try -- srun ./model; try -- srun tool; try -- srun python near.py; try -- srun python train.py'
+SBATCH=--exclusive held a --software . <<<$job
+held b --software . $(printf -- '--software %s ' ~/{build,tool,near,vendor,kit}) <<<$job 2>/dev/null
+touch ~/stop; wait; edit 22; rm -r ~/runs/b
+release`, "treecache", "shared-nodes")
+	assert.Equal(t, "22 22\n22 22\n22 22\n22 22 22 22 a\n1 1\n1 1\n1 1\n1 22 22 22 a\n", c.stdout, c.stderr)
+	for _, dir := range strings.Fields("build tool near kit vendor db runs closed") {
+		assert.Contains(t, c.stderr, "add --software /shared/fs/me/"+dir+"\n")
+	}
+}
+
+func TestASnapshotThatAFrozenJobNamesWinsOverLinkedCode(t *testing.T) {
+	c := asFreezer(t, `mkdir -p ~/lib/solver $packages/solver; edit() { echo "v = $1" >~/lib/solver/__init__.py; }
+edit 1; treecache snapshot save ~/lib --out ~/paper.snap; edit 22; ln -s ~/lib/solver/__init__.py $packages/solver
+held a <<<"try --snapshot ~/paper.snap --in-place ~/lib --in-place ~/env -- srun python -c 'import solver; print(solver.v)'"
+edit 333; release`)
+	assert.Equal(t, "1\n", c.stdout, c.stderr)
+}
+
+func TestSoftwareThatIsNamedInsideALivePathIsFrozen(t *testing.T) {
+	c := asFreezer(t, `work=~/env/envs/work; mkdir -p ~/env/{conda-meta,condabin} data/tools; `+systemPython+` -m venv --without-pip $work
+edit() { echo "v = $1" | tee $work/lib/$python/site-packages/lab.py data/tools/{tool,spared}.py >data/n.py; }
+echo 'import lab; from data import n; from data.tools import tool, spared; print(lab.v, n.v, tool.v, spared.v)' >train.py; edit 1
+job=". $work/bin/activate; try -- srun python train.py" flags="--software . --software $work --exclude data"
+held a $flags <<<$job; SBATCH=--exclusive held b $flags --software data/tools --exclude data/tools/spared.py <<<$job
+edit 22; release`, "treecache", "shared-nodes")
+	assert.Equal(t, "1 22 22 22\n1 22 1 22\n", c.stdout, c.stderr)
+	assert.NotContains(t, c.stderr, "NOT frozen")
+}
+
+func TestFrozenCodeDoesNotListTheLogOfARunningJob(t *testing.T) {
+	c := asFreezer(t, `sbatch --quiet --nodelist=n2 --wrap='until [ -e ~/stop ]; do echo step; sleep 0.1; done'
+until [ -s slurm-*.out ]; do sleep 0.1; done
+echo 'import os; print(*os.listdir(os.path.dirname(__file__)))' >train.py
+SBATCH=--nodelist=n1 held a --software . <<<'try -- srun python train.py; touch ~/stop'
+scontrol release $(squeue --noheader --name=a.sh --format=%F); drain`)
+	assert.Equal(t, "train.py\n", c.stdout, c.stderr)
 }
 
 func TestNoFrozenBinaryLoadsAChangedLibrary(t *testing.T) {

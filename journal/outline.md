@@ -23,16 +23,24 @@ It is made from the snapshots, so it cannot disagree with them. For an older rec
 
 A snapshot for each target's directory would be thousands for uv, and one of their common directory would take all of uv's cache. So a snapshot of that directory has only the targets, and is laid over the live one.
 
-Links to data and output are common, and these often hold a `download.sh` or a copy of `train.py`. Two designs guessed from such files what a linked directory is, and a tester broke each at once. All six cases were right at a7cbcbe9, which froze no link's target.
+Links to data and output are common, and these often hold a `download.sh` or a copy of `train.py`. Three designs guessed from such files what a linked directory is, and a tester broke each at once. All their cases were right at a7cbcbe9, which froze no link's target.
 
 | design | trouble |
 |---|---|
 | 2b59af1c: save a directory whole if it has code near its top | It [froze checkpoints](bugs/frozen-link-freezes-results.md) and [named input](bugs/frozen-link-hides-named-input.md), and [a growing log stopped the submission](bugs/frozen-link-to-output-blocks-submit.md). |
 | 4058b85b: save only its code, and lay that over the live directory | The result was a directory that storage never had. [Removed runs came back](bugs/linked-results-list-removed-runs.md), [moved data looked missing](bugs/moved-linked-data-looks-missing.md), and [results could not be written](bugs/linked-output-with-script-is-read-only.md). |
-| **save it only if it is a package, or if the link is in an environment** | **Kept.** Any other is wholly live, so [code in it runs live](bugs/deep-linked-code-runs-live.md) unless `--software` names it. `submit` names those that have code at their top. |
+| 97ab80f4: save it only if it is a package, or if the link is in an environment. Save any linked file of code, and follow a script's import lines | It [froze a database](bugs/env-link-freezes-database.md), and half of [a program](bugs/linked-program-meets-newer-library.md) or [a tool](bugs/linked-command-runs-mixed-versions.md). Five more finds followed. |
+| **save no directory, and a file only with all that it can load. Name the rest** | **Kept.** |
 
-For a linked script, the whole directory beside it could be the user's home. So its import lines are followed, by name.
-If one names a directory there that has no `__init__.py` and is no symlink, only the code in that is saved. This is all that remains of the second design.
+The earlier designs asked whether a target looks like code, and so each mistake froze data or half a program. This one asks whether all of it is known, and a mistake leaves it live, as at a7cbcbe9, with a message. Two kinds of file pass:
+
+- **A file that an installer has linked into `site-packages`.** It has the same path in the installer's store, and Python finds its neighbours beside the link.
+- **A module in a directory of plain modules.** That has no subdirectory and no other kind of code, and no module names `__file__` or `sys.path`. All its modules are saved, so computed imports are covered, and no import line is read.
+
+To freeze no target at all would be plainer still. But `uv cache clean` then [empties a frozen venv](bugs/frozen-links-lead-to-live-packages.md).
+
+It costs a flag: a linked package is live again unless `--software` names it. By the prefix alone, a frozen symlink now counts as a way into such a directory, so the flag is enough.
+A module that loads code from a full path in its own text is still frozen without that code, as any frozen script is.
 
 ## RPATHs
 

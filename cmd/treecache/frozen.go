@@ -33,24 +33,60 @@ func (f *jobFlags) serveFrozen(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read what was frozen for this job: %w", err)
 	}
+	snapshots := f.Snapshots
 	for _, dir := range dirs {
 		f.Snapshots = append(f.Snapshots, r.Versions[dir])
 	}
 	f.FrozenEnvironment, f.FrozenCode, f.Unfrozen, f.FrozenLinks = r.Environment, r.Code, slices.Clone(r.Live), o.Links
 	f.Software = append(f.Software, r.Code...)
 	f.layout = outline.Layout{Outline: o, Dirs: dirs}
-	for _, linked := range r.Linked {
-		linked.File = r.Versions[linked.Dir]
-		f.Linked, f.Pins, f.layout.Dirs = append(f.Linked, linked), append(f.Pins, linked.File), append(f.layout.Dirs, linked.Whole...)
-	}
-	for _, input := range slices.Concat(f.Paths, f.Preloads) {
-		if err := f.leaveLive(job.Fill([]string{input}, "")[0]); err != nil {
+	f.Unlisted = r.Unlisted
+	inputs := job.Fill(slices.Concat(f.Paths, f.Preloads), "")
+	f.serveLinked(inputs, snapshots)
+	for _, input := range inputs {
+		if err := f.leaveLive(input); err != nil {
 			return err
 		}
 	}
-	f.Unfrozen = job.Outermost(f.Unfrozen)
+	f.Unfrozen = outermostIn(f.layout.Dirs, f.Unfrozen)
 	f.Pins, f.layout.Live = append(f.Pins, f.Unfrozen...), f.Unfrozen
 	return nil
+}
+
+// outermostIn is job.Outermost for the live paths of frozen dirs. One of those may lie in another's live path.
+func outermostIn(dirs, live []string) (kept []string) {
+	for _, path := range slices.Sorted(slices.Values(live)) {
+		if job.WithinBut(path, dirs, kept) {
+			kept = append(kept, path)
+		}
+	}
+	return kept
+}
+
+// serveLinked adds the code that frozen symlinks lead to, but for what the job names itself.
+func (f *jobFlags) serveLinked(inputs, snapshots []string) {
+	if len(f.frozen.Linked) == 0 {
+		return
+	}
+	var named []string
+	for _, input := range inputs {
+		named = append(named, submit.RealPath(input))
+	}
+	for _, file := range snapshots {
+		if _, info, err := describeSnapshot(file); err == nil { // the job's plan reports a failure
+			named = append(named, info.Dir)
+		}
+	}
+	for _, linked := range f.frozen.Linked {
+		if job.WithinAny(linked.Dir, named) {
+			f.tell("the code that symlinks lead to in %q is not that of the submission, since the job names it as input or by --snapshot", linked.Dir)
+			continue
+		}
+		linked.File, linked.Except = f.frozen.Versions[linked.Dir], named
+		linked.Whole = slices.DeleteFunc(slices.Clone(linked.Whole), func(dir string) bool { return job.WithinAny(dir, named) })
+		f.Linked, f.Pins, f.layout.Dirs = append(f.Linked, linked), append(f.Pins, linked.File), append(f.layout.Dirs, linked.Whole...)
+	}
+	f.layout.Files = slices.DeleteFunc(f.layout.Files, func(file outline.File) bool { return file.Linked && job.WithinAny(file.Path, named) })
 }
 
 // leaveLive takes input out of what is frozen, with each symlink on the way to it.

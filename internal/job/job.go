@@ -64,6 +64,8 @@ type Spec struct {
 	Editable []string
 	// Unfrozen are the paths in those that come from live storage: input, and what the user has excluded.
 	Unfrozen []string
+	// Unlisted are those of Unfrozen that are found only by name.
+	Unlisted []string
 	// FrozenLinks are the targets, at the submission, of the symlinks outside those by which they name each other.
 	FrozenLinks map[string]string
 	// Linked is the code elsewhere that their own symlinks lead to.
@@ -120,8 +122,10 @@ type Spec struct {
 // A Linked is a snapshot of some of the files below Dir. All else there is live.
 type Linked struct {
 	Dir, File string
-	// Whole are the directories that it has all of.
+	// Whole are the directories that it has all of. Only older records have any.
 	Whole []string
+	// Except are the paths that the job names as input or serves from another snapshot. It has no say there.
+	Except []string `json:",omitempty"`
 }
 
 // Patience returns how long a request may wait for its items, which leaves slack within the Deadline.

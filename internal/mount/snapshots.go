@@ -51,7 +51,7 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 		}
 		for _, path := range spec.Unfrozen {
 			if err == nil && job.WithinAny(path, whole) {
-				root, err = view.Uncover(ctx, root, live, path)
+				root, err = view.Uncover(ctx, root, live, path, !slices.Contains(spec.Unlisted, path))
 			}
 		}
 		if err != nil {
@@ -102,7 +102,7 @@ func (all layers) whole() (snapshots []*image.Snapshot) {
 // isFrozen reports whether a real path comes from a snapshot that `treecache submit` saved.
 func (all layers) isFrozen(spec *job.Spec, path string) bool {
 	return job.WithinBut(path, slices.Concat(spec.FrozenEnvironment, spec.FrozenCode), spec.Unfrozen) || slices.ContainsFunc(all, func(s layer) bool {
-		return s.linked != nil && (job.WithinBut(path, s.linked.Whole, spec.Unfrozen) || s.HasFile(path))
+		return s.linked != nil && !job.WithinAny(path, s.linked.Except) && (job.WithinBut(path, s.linked.Whole, spec.Unfrozen) || s.HasFile(path))
 	})
 }
 

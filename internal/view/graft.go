@@ -17,35 +17,57 @@ func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 	if at == "/" {
 		return tree, nil
 	}
+	return graft(ctx, root, at, grafted{child: tree})
+}
+
+// graft completes g with the directory and the name of a path.
+func graft(ctx context.Context, root Node, at string, g grafted) (Node, error) {
 	dir, name := path.Split(at)
+	g.name = name
 	steps, _, err := walk(ctx, root, dir)
 	if errors.Is(err, syscall.ENOENT) || item.IsRefusal(err) {
-		return Graft(ctx, root, path.Dir(at), &grafted{Node: bare{path: dir, why: err}, name: name, child: tree})
+		g.Node = bare{path: dir, why: err}
+		return Graft(ctx, root, path.Dir(at), &g)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, s := range slices.Backward(steps) {
-		tree, name = &grafted{Node: s.node, name: name, child: tree}, s.name
+		parent := g
+		parent.Node = s.node
+		g = grafted{name: s.name, child: &parent}
 	}
-	return tree, nil
+	return g.child, nil
 }
 
-// Uncover returns a view that is root with what live has at a path, if it has anything there.
-func Uncover(ctx context.Context, root, live Node, at string) (Node, error) {
-	node, err := Resolve(ctx, live, path.Dir(at))
+// Uncover returns a view that is root with what live has at a path, if it has anything there. Unless listed, that is found only by name.
+func Uncover(ctx context.Context, root, live Node, at string, listed bool) (Node, error) {
+	g := grafted{unlisted: !listed}
+	dir, err := Resolve(ctx, live, path.Dir(at))
 	if err == nil {
-		node, err = node.Lookup(ctx, path.Base(at))
+		g.child, err = dir.Lookup(ctx, path.Base(at))
 	}
 	switch {
 	case errors.Is(err, syscall.ENOENT):
 		return root, nil
 	case item.IsRefusal(err): // which fails only a rank that goes there
-		node = bare{path: at, why: err}
+		g.refusal, g.row = err, rowOf(ctx, dir, at)
 	case err != nil:
 		return nil, err
 	}
-	return Graft(ctx, root, at, node)
+	return graft(ctx, root, at, g)
+}
+
+// rowOf returns what a listing is to say of a refused path in the live dir, which may be nil.
+func rowOf(ctx context.Context, dir Node, at string) item.Name {
+	row := item.Name{Name: path.Base(at), Ino: madeInode("refused " + at), Type: syscall.DT_UNKNOWN}
+	if dir != nil {
+		names, _ := dir.List(ctx) // or else its type is unknown
+		if live, ok := names.Find(row.Name); ok {
+			row.Type = live.Type
+		}
+	}
+	return row
 }
 
 // A bare directory is empty, and stands for one that a tree was saved below and that has gone, or is not served.
@@ -94,21 +116,28 @@ type grafted struct {
 	Node
 	name  string
 	child Node
+	// A refusal stands in place of child, and row then lists it.
+	refusal  error
+	row      item.Name
+	unlisted bool
 }
 
 func (g *grafted) Lookup(ctx context.Context, name string) (Node, error) {
 	if name == g.name {
-		return g.child, nil
+		return g.child, g.refusal
 	}
 	return g.Node.Lookup(ctx, name)
 }
 
 func (g *grafted) List(ctx context.Context) (item.Listing, error) {
 	listing, err := g.Node.List(ctx)
-	if err != nil {
-		return nil, err
+	if err != nil || g.unlisted {
+		return listing, err
 	}
-	name := item.Name{Name: g.name, Ino: InodeIn(g.Entry(), g.child.Entry()), Type: uint8(g.child.Entry().Mode & syscall.S_IFMT >> 12)}
+	name := g.row
+	if g.refusal == nil {
+		name = item.Name{Name: g.name, Ino: InodeIn(g.Entry(), g.child.Entry()), Type: uint8(g.child.Entry().Mode & syscall.S_IFMT >> 12)}
+	}
 	i, found := listing.Index(g.name)
 	after := listing[i:]
 	if found {

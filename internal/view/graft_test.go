@@ -66,3 +66,18 @@ func TestATreeIsGraftedBelowWhatIsNotServed(t *testing.T) {
 		assert.ErrorIs(t, err, want, p)
 	}
 }
+
+func TestAnUncoveredFileThatIsRefusedIsListedAndHasNoAttributes(t *testing.T) {
+	live := refusing{newFake().file("/log", nil).open(t, "/"), &item.Refusal{Errno: syscall.ESTALE}}
+	for _, listed := range []bool{true, false} {
+		root, err := Uncover(t.Context(), newFake().file("/code", nil).open(t, "/"), live, "/log", listed)
+		require.NoError(t, err)
+		_, err = root.Lookup(t.Context(), "log")
+		require.ErrorIs(t, err, syscall.ESTALE)
+		names, err := root.List(t.Context())
+		require.NoError(t, err)
+		row, found := names.Find("log")
+		assert.Equal(t, listed, found)
+		assert.Equal(t, listed, row.Type == syscall.DT_REG)
+	}
+}

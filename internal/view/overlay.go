@@ -15,7 +15,7 @@ import (
 // Overlay returns a view that is root with the files of part, which was saved from linked.Dir. The directories on the way to those keep their other names.
 func Overlay(ctx context.Context, root, part Node, linked job.Linked) (Node, error) {
 	under, err := Resolve(ctx, root, linked.Dir)
-	top, err := overlay(under, err, part, linked.Dir, linked.Whole)
+	top, err := overlay(under, err, part, linked.Dir, &linked)
 	if err != nil {
 		return nil, err
 	}
@@ -23,9 +23,9 @@ func Overlay(ctx context.Context, root, part Node, linked job.Linked) (Node, err
 }
 
 // overlay returns what is at a path where part has something, and where the lookup beneath has given under and err.
-func overlay(under Node, err error, part Node, at string, whole []string) (Node, error) {
+func overlay(under Node, err error, part Node, at string, linked *job.Linked) (Node, error) {
 	switch {
-	case !part.Entry().IsDir() || slices.Contains(whole, at):
+	case !part.Entry().IsDir() || slices.Contains(linked.Whole, at):
 		return part, nil
 	case item.IsRefusal(err):
 		under = bare{path: at, why: err}
@@ -34,28 +34,28 @@ func overlay(under Node, err error, part Node, at string, whole []string) (Node,
 	case !under.Entry().IsDir():
 		under = bare{path: at, why: item.ErrMissing}
 	}
-	return &overlaid{under, part, at, whole}, nil
+	return &overlaid{under, part, at, linked}, nil
 }
 
 // An overlaid directory has the names of part in place of its own.
 type overlaid struct {
 	Node
-	part  Node
-	path  string
-	whole []string
+	part   Node
+	path   string
+	linked *job.Linked
 }
 
 func (o *overlaid) Lookup(ctx context.Context, name string) (Node, error) {
 	at := path.Join(o.path, name)
 	saved, err := o.part.Lookup(ctx, name)
 	switch {
-	case errors.Is(err, syscall.ENOENT):
+	case errors.Is(err, syscall.ENOENT) || slices.Contains(o.linked.Except, at):
 		return o.Node.Lookup(ctx, name)
-	case err != nil || !saved.Entry().IsDir() || slices.Contains(o.whole, at):
+	case err != nil || !saved.Entry().IsDir() || slices.Contains(o.linked.Whole, at):
 		return saved, err
 	}
 	under, err := o.Node.Lookup(ctx, name)
-	return overlay(under, err, saved, at, o.whole)
+	return overlay(under, err, saved, at, o.linked)
 }
 
 func (o *overlaid) List(ctx context.Context) (item.Listing, error) {
@@ -67,6 +67,7 @@ func (o *overlaid) List(ctx context.Context) (item.Listing, error) {
 	if err != nil {
 		return nil, err
 	}
+	saved = slices.DeleteFunc(slices.Clone(saved), func(n item.Name) bool { return slices.Contains(o.linked.Except, path.Join(o.path, n.Name)) })
 	names := slices.Concat(saved, live)
 	slices.SortStableFunc(names, func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) })
 	return slices.CompactFunc(names, func(a, b item.Name) bool { return a.Name == b.Name }), nil

@@ -10,4 +10,4 @@ Case: `linked-output-with-script-is-read-only`. Status: fixed.
 
 **Fix.** [A linked directory stays wholly live](../outline.md#symlinks), unless it is a package or an environment links to it.
 
-**Test.** `TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed`.
+**Test.** `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`.

@@ -10,4 +10,4 @@ Case: `linked-script-import-revives-runs`. Status: fixed.
 
 **Fix.** One with no `__init__.py` is passed over if the environment has a package of that name, which Python would take instead. No second tester has tried it.
 
-**Test.** `TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed`, which failed without it.
+**Test.** `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`, which failed without it.

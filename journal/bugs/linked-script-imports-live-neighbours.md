@@ -8,6 +8,6 @@ Case: `linked-script-imports-live-neighbours`. Status: fixed.
 
 **Cause.** Python searches the directory of the script's real path, and only the script was saved.
 
-**Fix.** What its import lines name there is saved too, with what that imports in turn. A module whose name is computed stays live.
+**Fix.** The script is saved [with all modules beside it, or not at all](../outline.md#symlinks).
 
-**Test.** `TestALinkedDirectoryIsLiveUnlessItIsAPackageOrNamed`.
+**Test.** `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo`.

@@ -22,7 +22,7 @@ import (
 type Survey struct {
 	// all has every file so far.
 	all Layout
-	// environment and code are the frozen directories of each kind, with those that their symlinks lead to.
+	// environment and code are the frozen directories of each kind.
 	environment, code []string
 	// targets has each answer of liveTarget.
 	targets map[string]string
@@ -34,7 +34,7 @@ type Survey struct {
 func NewSurvey(environment, code, live []string) *Survey {
 	return &Survey{
 		all:         Layout{Outline{Links: map[string]string{}}, slices.Concat(environment, code), live},
-		environment: slices.Clone(environment), code: slices.Clone(code), targets: map[string]string{},
+		environment: environment, code: code, targets: map[string]string{},
 	}
 }
 

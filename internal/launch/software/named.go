@@ -2,12 +2,14 @@ package software
 
 import (
 	"cmp"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/sys/timed"
 )
 
@@ -94,10 +96,17 @@ func (f *finder) whyInPlace(t job.Tree) string {
 		return "the ranks' program is a shell script"
 	case len(f.Command) == 0:
 		return "a step's program may be a shell script"
-	case f.holdsCode(t, slices.Concat(f.code(), f.paths(job.SearchPaths...))), saved && f.isGiven(t):
+	case f.holdsCode(t, slices.Concat(f.code(), f.paths(job.SearchPaths...))), saved && f.isGiven(t), f.PrefixOnly && f.isLinkedTo(t):
 		return ""
 	}
 	return "neither the ranks' program nor a search path leads there"
+}
+
+// isLinkedTo reports whether t is frozen code that a symlink in another frozen tree leads to. Under the prefix, that stays in the cache.
+func (f *finder) isLinkedTo(t job.Tree) bool {
+	return slices.Contains(f.spec.FrozenCode, t.Real) && slices.ContainsFunc(f.Layout.Files, func(file outline.File) bool {
+		return file.Mode.Type() == fs.ModeSymlink && !job.Within(file.Path, t.Real) && job.Within(f.Layout.Resolve(file.Path), t.Real)
+	})
 }
 
 // holdsCode reports whether one of paths leads into t, or t has the packages of `pip install --user`.

@@ -3,7 +3,6 @@ package submit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -26,41 +25,39 @@ func (r Request) complete(ctx context.Context, s store, record *Record) error {
 	if err != nil {
 		return err
 	}
-	parts, unfrozen, err := survey.Parts(outline.Reach{
+	reach := outline.Reach{
 		MountOf: func(path string) (string, bool) {
 			point, _ := mounts.Shared(path)
 			return point, software.Servable(mounts)(path)
 		},
-		Excluded:  slices.DeleteFunc(slices.Clone(record.Live), record.isCondasOwn),
-		MostFiles: mostFiles, MostBytes: mostBytes,
-	})
-	if err != nil {
-		return err
+		Excluded: slices.DeleteFunc(slices.Clone(record.Live), record.isCondasOwn),
 	}
-	for _, part := range parts {
-		r.Storage.Omits = func(path string) bool {
-			return part.Omits(path) || slices.Contains(record.Dirs(), path) || job.WithinAny(path, part.Whole) && record.omits(path)
-		}
-		if slices.Contains(part.Whole, part.Dir) {
-			record.Versions[part.Dir], err = r.versionAtRest(ctx, s, record, part.Dir)
-		} else { // which would walk all else there
-			record.Versions[part.Dir], err = r.versionOf(ctx, s, part.Dir)
-		}
-		if errors.As(err, new(save.ChangedError)) {
-			return fmt.Errorf("%w. To leave what is there live, name the symlink that leads there with --exclude", err)
+	for _, part := range survey.Parts(reach) {
+		r.Storage.Omits = part.Omits
+		version, err := r.versionOf(ctx, s, part.Dir)
+		if errors.As(err, new(save.ChangedError)) { // it is then named below
+			continue
 		} else if err != nil {
 			return err
 		}
-		if err := survey.Read(ctx, record.Versions[part.Dir]); err != nil {
+		if err := survey.Read(ctx, version); err != nil {
 			return err
 		}
-		record.Linked = append(record.Linked, part.Linked)
+		record.Versions[part.Dir], record.Linked = version, append(record.Linked, job.Linked{Dir: part.Dir})
 	}
-	for _, dir := range unfrozen {
-		r.Notify("NOT frozen: %q, which a symlink leads to. If the job runs code from there, add --software %s", dir, shellescape.Quote(dir))
-	}
+	r.tellOfUnfrozen(survey.Unfrozen(reach))
 	record.Outline = survey.Outline(activeEnvironment()).Pack()
 	return nil
+}
+
+func (r Request) tellOfUnfrozen(dirs []string) {
+	const most = 10
+	for _, dir := range dirs[:min(most, len(dirs))] {
+		r.Notify("NOT frozen: %q, which a symlink leads to. If the job runs code from there, add --software %s", dir, shellescape.Quote(dir))
+	}
+	if len(dirs) > most {
+		r.Notify("NOT frozen: %d more directories that symlinks lead to, up to %q", len(dirs)-most, dirs[len(dirs)-1])
+	}
 }
 
 // isCondasOwn reports whether path is where conda's base keeps its other environments, or its downloads.

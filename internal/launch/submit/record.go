@@ -13,6 +13,8 @@ type Record struct {
 	Environment, Code []string
 	// Live are the paths in those that were left out.
 	Live []string
+	// Unlisted are those of Live that running jobs were printing to. A rank that reads all of its code must not meet them.
+	Unlisted []string
 	// Linked is the code elsewhere that their symlinks lead to. Its snapshots are in Versions.
 	Linked []job.Linked
 	// Versions has the snapshot of each directory.
