@@ -21,18 +21,17 @@ Work is given up after an error, a lost peer or no progress, or for a rank whose
 Which readers get chunks is now a separate matter (`root/roster.go`), since passing one over costs no fetch:
 
 - A lost reader is left to the failure detector. It used to rest for a minute, though the fault may have been the root's own link.
-- A reader that owes a reply for 3 s gets no more until it has caught up, unless more than half are that late.
+- A reply is late after 3 s. A reader that owes twice its share of the late replies gets no more until it has caught up.
 - A reader that has failed while storage answers the root rests for 1, 4, 16 and then 60 s. One that was given up on rests for 60 s. Any chunk that it delivers ends its rest.
 
 ## What failed
-
-None of these was committed.
 
 | attempt | result |
 |---|---|
 | Excuse the root's read until twice as many bytes have come as it had under way. | 5 to 8 hedges in `full-link-fetches-twice`, as before. A full link does not serve reads in order: with 15 under way, one was passed by 90. |
 | Take any demand for a rank's. | A preload demands its chunks, so the rule for ranks fired during the hold. |
 | Give up on a reader that has been in the late minority for 25 s. | 120 second fetches where all mounts were equally slow, though the mistake above had a part in that. Runs of 16 chunks leave some readers a long queue by chance. |
+| Pass over a late reader unless most readers are late (1553763d, the only one of these that was committed). | A node on a crawling link is also a replica, and made three healthy readers late. So it kept getting chunks, and a call took 22 s. |
 | Drain the window of reads, as the tester suggested. | Not built. The window had not grown, and a drain idles far storage. |
 
 ## What it costs

@@ -13,8 +13,8 @@ const firstRest, longestRest = time.Second, time.Minute
 type roster struct {
 	mu      sync.Mutex // guards the fields below
 	readers map[int]*standing
-	// behind counts the readers that owe a late reply.
-	behind int
+	// late sums the readers' late replies.
+	late int
 }
 
 // A standing is one reader's.
@@ -39,11 +39,11 @@ func (ro *roster) of(node int) *standing {
 	return ro.readers[node]
 }
 
-// lags reports whether a reader owes a late reply, while at least half of so many do not. What most of them share is no reader's fault.
+// lags reports whether a reader owes at least twice its share of the late replies, among so many. What most of them share is no reader's fault.
 func (ro *roster) lags(node, readers int) bool {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	return ro.of(node).late > 0 && 2*ro.behind <= readers
+	return ro.late > 0 && ro.of(node).late*readers >= 2*ro.late
 }
 
 func (ro *roster) rests(node int, now time.Time) bool {
@@ -56,10 +56,8 @@ func (ro *roster) rests(node int, now time.Time) bool {
 func (ro *roster) addLate(node, step int) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	s := ro.of(node)
-	ro.behind -= min(s.late, 1)
-	s.late += step
-	ro.behind += min(s.late, 1)
+	ro.of(node).late += step
+	ro.late += step
 }
 
 // noteRead is told of each chunk that a node has read, however late. That ends its rest.
