@@ -50,3 +50,36 @@ for prefix in "", sys.argv[2]:
 	out := treecache(t, "exec", "--dir", c.state, "--", "env", "TREECACHE_PLAIN_ERRORS=1", systemPython, "-c", rank, storage, c.prefix(0))
 	assert.Equal(t, "True\nTrue\nTrue\nFalse\nFalse\nFalse\n", out.stdout, out.stderr)
 }
+
+func TestALinkInPlaceStaysInTheCacheThroughAContainersMount(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir tree data; echo old >data/f; ln -s "+storage+"/data/f tree/link")
+	local := t.TempDir()
+	shell(t, local, "install -m 111 /bin/bash hidden; mkdir at empty")
+	c := startCluster(t, 1, "--in-place", storage+"/tree")
+	assert.Equal(t, "old\n", readText(t, c.prefix(0)+storage, "tree/link"))
+	shell(t, storage, "echo new >data/f")
+	for mount, dir := range map[string]string{
+		`--bind "$1$2/tree"`: "at", `--bind "$1$2"`: "at/tree", `--bind "$1"`: "at" + storage + "/tree", `-t overlay -o "lowerdir=$1$2/tree:empty" none`: "at",
+	} {
+		out := treecache(t, "exec", "--dir", c.state, "--", "unshare", "-Urm", "sh", "-c", `cd "$0"; mount `+mount+` at
+			for shell in bash ./hidden; do $shell -c 'read word <"$0"; echo $word; echo spoilt >"$0" || echo refused' "$3/link"; done`, local, c.prefix(0), storage, dir)
+		assert.Equal(t, "old\nrefused\nold\nrefused\n", out.stdout, "%s: %s", mount, out.stderr)
+	}
+	assert.Equal(t, "new\n", readText(t, backing, "data/f"))
+}
+
+// The mount does not know open_tree, just as it does not know a 32-bit openat.
+func TestAnUnknownCallFromADirectoryUnderThePrefixStaysThere(t *testing.T) {
+	t.Parallel()
+	const rank = `import ctypes, os, sys
+os.chdir(sys.argv[1])
+for prefix in "", sys.argv[2]:
+    print(os.readlink("/proc/self/fd/%d" % ctypes.CDLL(None).syscall(428, os.open(prefix + sys.argv[1], 0), b"link", 0)))`
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir tree out; ln -s "+storage+"/out tree/link")
+	c := startCluster(t, 1, "--in-place", storage+"/tree")
+	out := treecache(t, "exec", "--dir", c.state, "--", systemPython, "-c", rank, storage+"/tree", c.prefix(0))
+	assert.Equal(t, storage+"/out\n"+c.prefix(0)+storage+"/out\n", out.stdout, out.stderr)
+}

@@ -47,3 +47,16 @@ func TestANamedPipeInPlaceIsStoragesOwn(t *testing.T) {
 	assert.Contains(t, out.stderr, "Read-only file system")
 	assert.FileExists(t, backing+"/tree/kept")
 }
+
+func TestANamedPipeInPlaceIsNeverASecondOne(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir tree; mkfifo tree/pipe")
+	local := t.TempDir()
+	shell(t, local, "install -m 111 /bin/bash hidden")
+	c := startCluster(t, 1, "--in-place", storage+"/tree")
+	out := treecache(t, "exec", "--dir", c.state, "--", "env", "TREECACHE_PLAIN_ERRORS=1", "sh", "-c", `cd "$1"
+		echo copied >"$0" & cp "$0" copy; wait; cat copy
+		./hidden -c 'echo lost 1<>"$0" || echo refused' "$0"`, storage+"/tree/pipe", local)
+	assert.Equal(t, "copied\nrefused\n", out.stdout, out.stderr)
+}

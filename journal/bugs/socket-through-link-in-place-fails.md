@@ -10,6 +10,6 @@ Case: `socket-through-link-in-place-fails`. Status: fixed.
 
 **Fix.** A visible call that is not in `pathCalls`, and not of `io_uring`, is no hidden one. The link goes by the address of `bind` or `connect`, and else by the first text among the first two arguments. So such a call by the prefix stays in the cache.
 
-**What is left.** That is a guess. It takes a relative path to start at the working directory, which a 32-bit `openat` need not, and it misses a path in a later argument, as `sendto` has. With no text, the call counts as having come by the ordinary path, as before that fix.
+**What was left,** until [the guess was deleted](unknown-call-leaves-prefix-by-link.md). It takes a relative path to start at the working directory, which a 32-bit `openat` need not, and it misses a path in a later argument, as `sendto` has. With no text, the call counts as having come by the ordinary path, as before that fix.
 
 **Test.** `TestACallThatTheMountDoesNotKnowFollowsALinkInPlaceAsItCame`.

@@ -2,13 +2,8 @@ package fuse
 
 import (
 	"context"
-	"errors"
-	"os"
 	"path"
-	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,8 +12,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount/ask"
 	"kestrel.example/treecache/internal/mount/deadline"
-	"kestrel.example/treecache/internal/sys/procfs"
-	"kestrel.example/treecache/internal/sys/symlinks"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -182,16 +175,17 @@ func (fs *fileSystem) linkFor(w *deadline.Wait, child, plain view.Node) (seen vi
 	if !differs || !job.WithinAny(dir, fs.InPlace) {
 		return prefixed, true, nil
 	}
-	switch came, err := fs.cameByPrefix(w.Caller, w.Name, w.OwnLeft()); {
-	case errors.Is(err, errHiddenCall):
+	switch came, err := fs.wayOf(w.Caller, w.Name, w.OwnLeft()); {
+	case came == inPlace:
+		return retargeted{child, child.Entry().Target, false}, false, nil
+	case came == unknownWay && err == nil && !fs.mayShowElsewhere(w.Caller, dir):
 		return byEitherWay(dir, prefixed), false, nil
-	case came || err != nil:
+	default:
 		return prefixed, false, err
 	}
-	return retargeted{child, child.Entry().Target, false}, false, nil
 }
 
-// byEitherWay returns a symlink in dir, as byPrefix has given it, for a caller whose way is hidden. It climbs just to the top,
+// byEitherWay returns a symlink in dir, as byPrefix has given it, for a caller whose way is not known. It climbs just to the top,
 // which the kernel takes to be the prefix or "/" by the mount that the caller has come through.
 func byEitherWay(dir string, link view.Node) view.Node {
 	e := link.Entry()
@@ -200,61 +194,4 @@ func byEitherWay(dir string, link view.Node) view.Node {
 	}
 	to, _ := climb("/", e.Target)
 	return retargeted{link, strings.Repeat("../", strings.Count(strings.TrimSuffix(dir, "/"), "/")) + to[1:], false}
-}
-
-var errHiddenCall = errors.New("/proc does not show the caller's path")
-
-// cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
-func (fs *fileSystem) cameByPrefix(c procfs.Thread, name string, patience time.Duration) (bool, error) {
-	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
-		ours, _ := os.Readlink("/proc/self/ns/mnt")
-		if theirs, _ := os.Readlink(c.Path("ns/mnt")); theirs == ours {
-			return true, nil
-		}
-	}
-	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
-	end := time.Now().Add(patience)
-	call, err := fs.awaitCall(c, patience)
-	if err != nil {
-		return false, err
-	}
-	if call == (procfs.PathCall{}) {
-		return false, errHiddenCall
-	}
-	entered, err := procfs.AwaitPaths(time.Until(end), func() procfs.PathCall {
-		return procfs.PathCall{Path: fs.enteredAt(c, call.Path), NewPath: fs.enteredAt(c, call.NewPath)}
-	})
-	if err != nil {
-		return false, err
-	}
-	paths := []string{entered.Path, entered.NewPath}
-	if naming := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.Contains(p+"/", "/"+name+"/") }); len(naming) > 0 {
-		paths = naming
-	}
-	return slices.ContainsFunc(paths, func(asked string) bool {
-		asked = path.Clean(asked)
-		return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
-	}), nil
-}
-
-// enteredAt follows the symlinks in a path that c has asked for, as far as the prefix or a tree in place. It looks at nothing in this mount.
-func (fs *fileSystem) enteredAt(c procfs.Thread, asked string) string {
-	if clean := path.Clean(asked); asked == "" || job.Within(clean, fs.Dir) || job.WithinAny(clean, fs.InPlace) {
-		return asked
-	}
-	parent, _ := filepath.EvalSymlinks(path.Dir(fs.Dir)) // the mount is in it
-	point := path.Join(parent, path.Base(fs.Dir))
-	resolved := symlinks.Resolve(asked, func(step string) (target string) {
-		switch {
-		case step == "/proc/self":
-			target = c.Path("")
-		case !job.Within(step, point) && !job.WithinAny(step, fs.InPlace):
-			target, _ = os.Readlink(step) // most are no symlinks
-		}
-		return target
-	})
-	if job.Within(resolved, point) {
-		return fs.Dir + strings.TrimPrefix(resolved, point)
-	}
-	return resolved
 }

@@ -82,12 +82,13 @@ func TestALinkToWhatIsMissingInACachedDirectoryStaysInTheCache(t *testing.T) {
 	assert.Equal(t, "libx.so.1", string(target))
 }
 
+// The caller here has no table of mounts, so its hidden call may have come any way.
 func TestALinkInPlaceStaysInTheCacheForACallThatCameByThePrefix(t *testing.T) {
 	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/raw/f", Shared: true}}
 	for _, prefix := range []string{"/prefix", job.SitePrefix} {
 		fs := fileSystemOf(branch{entry: item.Entry{Mode: syscall.S_IFDIR}, children: map[string]branch{"f": link}})
 		fs.Dir, fs.InPlace = prefix, []string{"/"}
-		for asked, want := range map[string]string{"/f": "/raw/f", "": "raw/f", prefix + "/f": prefix + "/raw/f"} {
+		for asked, want := range map[string]string{"/f": "/raw/f", "": prefix + "/raw/f", prefix + "/f": prefix + "/raw/f"} {
 			fs.awaitCall = func(procfs.Thread, time.Duration) (procfs.PathCall, error) { return procfs.PathCall{Path: asked}, nil }
 			out, _ := lookup(fs, "f")
 			target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})

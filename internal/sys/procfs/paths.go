@@ -99,30 +99,15 @@ type PathCall struct {
 func (c Thread) PathCall() PathCall { return c.PathsOf(c.Call()) }
 
 // AwaitPathCall is pathCall for an answer that depends on it, so neither a thread that waits for a core
-// nor a path that is slow to read is taken for a hidden one. Nor is a call that is not one of pathCalls, such as bind
-// or a 32-bit program's. That has its number, even if it has no likely path.
+// nor a path that is slow to read is taken for a hidden one.
 func (c Thread) AwaitPathCall(patience time.Duration) (PathCall, error) {
 	look := c.read
 	if !kernel.IsAtLeast(5, 7) { // where an execve holds a lock that the look needs
 		look = c.file
 	}
 	return AwaitPaths(patience, func() PathCall {
-		call := callOnceAsleep(look, max(patience, Patience))
-		if call.Number < 0 || call.Number == unix.SYS_IO_URING_ENTER || call.NamesPath() || call.MakesSymlink() {
-			return c.pathsBy(c.awaitTextAt, call)
-		}
-		return PathCall{Number: call.Number, Path: c.likelyPathIn(call)}
+		return c.pathsBy(c.awaitTextAt, callOnceAsleep(look, max(patience, Patience)))
 	})
-}
-
-// likelyPathIn returns the absolute path that a call which is not one of pathCalls seems to name, or "".
-func (c Thread) likelyPathIn(call SystemCall) string {
-	text := func(uint64) string { return c.PathIn(call) }
-	if call.Number == unix.SYS_BIND || call.Number == unix.SYS_CONNECT {
-		const familySize = 2
-		text = func(uint64) string { return c.awaitTextAt(call.Args[1] + familySize) }
-	}
-	return c.absolutePathIn(text, call.Args[:], false)
 }
 
 // AwaitPaths returns what read does, or fails if that takes too long.

@@ -48,8 +48,22 @@ func (c Thread) Opens() bool {
 	}
 }
 
-// OpensThroughLinks reports whether the open that c is in would follow a symlink at the end of its path.
-func (c Thread) OpensThroughLinks() bool { return c.openFlags(c.Call())&unix.O_NOFOLLOW == 0 }
+// FollowsLastLink reports whether c's call is an open or a stat that would follow a symlink at the end of its path.
+func (c Thread) FollowsLastLink(call SystemCall) bool {
+	const oldOpen, oldStat, oldCreat = 2, 4, 85 // on amd64
+	switch call.Number {
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2:
+		return c.openFlags(call)&unix.O_NOFOLLOW == 0
+	case unix.SYS_NEWFSTATAT:
+		return call.Args[3]&unix.AT_SYMLINK_NOFOLLOW == 0
+	case unix.SYS_STATX:
+		return call.Args[2]&unix.AT_SYMLINK_NOFOLLOW == 0
+	case oldOpen:
+		return runtime.GOARCH == "amd64" && call.Args[1]&unix.O_NOFOLLOW == 0
+	default:
+		return runtime.GOARCH == "amd64" && (call.Number == oldStat || call.Number == oldCreat)
+	}
+}
 
 // openFlags returns 0 for a call that opens nothing.
 func (c Thread) openFlags(call SystemCall) (flags uint64) {
