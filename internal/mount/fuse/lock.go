@@ -25,8 +25,8 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	}
 	status := fs.hasNoWriter(&in.InHeader)
 	if status.Ok() && byFcntl {
-		for _, k := range fs.locks.lock(fs.callersLock(in)) {
-			fs.keepIfHeld(k)
+		if all := fs.locks.lock(fs.callersLock(in)); all != nil {
+			go fs.sweep(all)
 		}
 	}
 	return status
@@ -41,8 +41,9 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) f
 	if status := fs.hasNoWriter(&in.InHeader); !status.Ok() || in.Lk.Typ != syscall.F_WRLCK {
 		return status
 	}
+	keepIfHeld := fs.lockChecker()
 	for _, k := range fs.locks.inTheWay(fs.callersLock(in)) {
-		if fs.keepIfHeld(k) {
+		if fs.beforeWait(); keepIfHeld(k) {
 			out.Lk = fuse.FileLock{Typ: syscall.F_RDLCK, Start: k.first, End: k.last, Pid: uint32(k.by.Process)}
 			break
 		}
@@ -64,7 +65,7 @@ func (fs *fileSystem) callersLock(in *fuse.LkIn) sharedLock {
 		return l
 	}
 	recent := &fs.locks.recent[(l.owner+l.file)%uint64(len(fs.locks.recent))]
-	if last := recent.Load(); last != nil && last.file == l.file && last.owner == l.owner && last.by.Process == l.by.Process && last.by.MayHold(fs.inodes.get(l.file).Number()) {
+	if last := recent.Load(); last != nil && last.file == l.file && last.owner == l.owner && last.by.Process == l.by.Process && last.by.IsOn(fs.inodes.get(l.file).Number()) {
 		l.holder = last.holder
 		return l
 	}
@@ -73,16 +74,26 @@ func (fs *fileSystem) callersLock(in *fuse.LkIn) sharedLock {
 	return l
 }
 
-// keepIfHeld drops k, and reports false, if its file has been closed.
-func (fs *fileSystem) keepIfHeld(k *keptLock) bool {
-	fs.beforeWait()
-	by := k.by
-	by.Process = fs.callers.find(by.Process)
-	if n := fs.inodes.get(k.file); n != nil && by.MayHold(n.Number()) {
-		return true
+func (fs *fileSystem) sweep(locks []*keptLock) {
+	keepIfHeld := fs.lockChecker()
+	for _, k := range locks {
+		keepIfHeld(k)
 	}
-	fs.locks.drop(k)
-	return false
+}
+
+// lockChecker returns a function that drops a lock, and reports false, if its file has been closed.
+// That looks at each process only once, so it is for locks that were taken before its first call.
+func (fs *fileSystem) lockChecker() (keepIfHeld func(*keptLock) bool) {
+	find, open := fs.callers.finder(), procfs.OpenFiles{}
+	return func(k *keptLock) bool {
+		by := k.by
+		by.Process = find(by.Process)
+		if n := fs.inodes.get(k.file); n != nil && open.MayHold(by, n.Number()) {
+			return true
+		}
+		fs.locks.drop(k)
+		return false
+	}
 }
 
 // hasNoWriter fails if a writer had the file locked on storage when the job first asked.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,19 +39,25 @@ func Adopt(sent []int) (connection []int, err error) {
 }
 
 // find returns the ID here of the thread that is c in s, or 0. It looks at every process, so it is only for errors.
-func (s pidSpace) find(c procfs.Thread) procfs.Thread {
+func (s pidSpace) find(c procfs.Thread) procfs.Thread { return s.finder()(c) }
+
+// finder returns a find that looks only once, when it is first called.
+func (s pidSpace) finder() func(procfs.Thread) procfs.Thread {
 	if s == 0 {
-		return c
+		return func(c procfs.Thread) procfs.Thread { return c }
 	}
-	for _, pid := range procfs.Others() {
-		if procfs.Link(pid, "ns/pid") != fmt.Sprintf("pid:[%d]", s) {
-			continue
-		}
-		for _, id := range procfs.Threads(pid) {
-			if strings.HasSuffix(procfs.Thread(id).Status("NSpid"), fmt.Sprint("\t", c)) {
-				return procfs.Thread(id)
+	threads := sync.OnceValue(func() map[string]procfs.Thread {
+		byInnerID := map[string]procfs.Thread{}
+		for _, pid := range procfs.Others() {
+			if procfs.Link(pid, "ns/pid") != fmt.Sprintf("pid:[%d]", s) {
+				continue
+			}
+			for _, id := range procfs.Threads(pid) {
+				ids := procfs.StatusOf(id).Field("NSpid")
+				byInnerID[ids[strings.LastIndex(ids, "\t")+1:]] = procfs.Thread(id)
 			}
 		}
-	}
-	return 0
+		return byInnerID
+	})
+	return func(c procfs.Thread) procfs.Thread { return threads()[fmt.Sprint(c)] }
 }

@@ -1,9 +1,7 @@
 package procfs
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -28,20 +26,43 @@ func (c Thread) Locking(process Thread) (_ Descriptor, ofOpenFile bool) {
 		command == unix.F_OFD_GETLK || command == unix.F_OFD_SETLK || command == unix.F_OFD_SETLKW
 }
 
+// IsOn reports whether d is seen to be open on the file with that inode number. It asks no file system anything.
+func (d Descriptor) IsOn(ino uint64) bool {
+	if d.Device == 0 {
+		return false
+	}
+	device, found := fileAt(d.Process.Path(fmt.Sprint("fd/", d.Number)))
+	return device == d.Device && found == ino
+}
+
+// fileAt returns zeros if the descriptor is closed or hidden.
+func fileAt(link string) (device, ino uint64) {
+	var s unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &s)
+	return unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino
+}
+
+// OpenFiles has the inode numbers that each process had open when it was first asked about.
+type OpenFiles map[Thread]map[uint64]bool
+
 // MayHold reports false if d is seen to be no longer open on the file with that inode number. It asks no file system anything.
-func (d Descriptor) MayHold(ino uint64) bool {
-	mayBe := func(link string) bool {
-		var s unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &s)
-		return err == nil && s.Ino == ino && (d.Device == 0 || d.Device == unix.Mkdev(s.Dev_major, s.Dev_minor))
-	}
-	if d.Device != 0 && mayBe(d.Process.Path(fmt.Sprint("fd/", d.Number))) {
+func (o OpenFiles) MayHold(d Descriptor, ino uint64) bool {
+	switch {
+	case d.IsOn(ino):
 		return true
-	}
-	if _, err := os.Readlink(d.Process.Path("exe")); errors.Is(err, os.ErrPermission) {
+	case d.Process.IsHidden():
 		return !d.Process.hasEnded()
+	case d.Device != 0:
+		return false
 	}
-	return d.Device == 0 && slices.ContainsFunc(Descriptors(int(d.Process)), mayBe)
+	if o[d.Process] == nil {
+		o[d.Process] = map[uint64]bool{}
+		for _, link := range Descriptors(int(d.Process)) {
+			_, open := fileAt(link)
+			o[d.Process][open] = true
+		}
+	}
+	return o[d.Process][ino]
 }
 
 func (c Thread) hasEnded() bool {
