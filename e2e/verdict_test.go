@@ -88,6 +88,7 @@ func TestWhichErrorsFailAJob(t *testing.T) {
 		"read-ahead":          {afterChange("0", fmt.Sprintf(`os.posix_fadvise(f, 32 << 20, %d, os.POSIX_FADV_WILLNEED); time.sleep(1)`, kernelRead)), false},
 		"a page ahead":        {afterChange("0", `os.posix_fadvise(f, 32 << 20, 1, os.POSIX_FADV_WILLNEED); time.sleep(1)`), false},
 		"a page ahead, busy":  {afterChange("0", `os.posix_fadvise(f, 32 << 20, 1, os.POSIX_FADV_WILLNEED); sum(range(5 * 10**7))`), false},
+		"a page ahead, stats": {afterChange("0", `[(os.posix_fadvise(f, i << 20, 1, os.POSIX_FADV_WILLNEED), [os.path.exists('$D/no%d-%d' % (i, j)) for j in range(20)]) for i in range(20, 60)]`), false},
 		"compiled modules":    {`echo >>$S/deep/__pycache__/m.pyc; cat $D/deep/__pycache__/m.pyc`, false},
 		"plain errors":        {`echo >>$F; TREECACHE_PLAIN_ERRORS=1 cat $D/deep/data`, false},
 		"plain errors off":    {`echo >>$F; TREECACHE_PLAIN_ERRORS=0 cat $D/deep/data`, true},
@@ -281,4 +282,20 @@ func TestTheOOMKillerPrefersARankToTheNodesOwnProcesses(t *testing.T) {
 	}
 	assert.Greater(t, score(rank.cmd.Process.Pid), max(score(c.child(t, 0, "front")), score(c.child(t, 0, "cache"))))
 	rank.wait(t).ok(t)
+}
+
+func TestAReadByAIOIsWholeOrFails(t *testing.T) {
+	t.Parallel()
+	top := writeTree(t, map[string]int{"data": 64 << 20})
+	r := runLocal(t, 1, fmt.Sprintf(`/usr/bin/python3 - <<END
+import ctypes as c, os, struct, time
+f, buf, ring, call = os.open("$TREECACHE_PREFIX%s", 0), c.create_string_buffer(32 << 20), c.c_long(), c.CDLL(None).syscall
+os.pread(f, 4096, 0); open(%[1]q, "a").write("x"); time.sleep(0.1)
+order = c.create_string_buffer(struct.pack("QIIHhIQQqQII", 0, 0, 0, 0, 0, f, c.addressof(buf), len(buf), 0, 0, 0, 0))
+assert call(%d, c.c_long(1), c.byref(ring)) == 0
+call(%d, ring, c.c_long(1), c.byref(c.c_void_p(c.addressof(order))))
+END
+echo status $?`, top+"/data", syscall.SYS_IO_SETUP, syscall.SYS_IO_SUBMIT), "-q")
+	assert.Equal(t, "status 137\n", r.stdout)
+	assertFailed(t, r, ".*/data")
 }

@@ -85,19 +85,9 @@ func (g *Guard) Failed(q ask.Question, err error, due time.Time) {
 	}
 	if (own.enrolled || g.Ranks.isRank(q.Caller, own.start, g.Dir)) && seeksCode(q, g.Ranks.Software.with(own.Named), file, sought) {
 		g.kill(q, fmt.Sprintf("could have taken the failure of %q for missing code", file), err)
-	} else if cutsReadShort(q) {
+	} else if q.IsRead() && q.Caller.MayHaveBytesBefore(q.Off) { // which Linux would return in place of the error
 		g.kill(q, fmt.Sprintf("would have had a part of %q and no error", file), err)
 	}
-}
-
-// cutsReadShort reports whether q's call is a read that has earlier bytes, which Linux would return in place of the error.
-// Those who call sendfile or splice must expect a short count, and get the error from their next call.
-func cutsReadShort(q ask.Question) bool {
-	if !q.IsRead() {
-		return false
-	}
-	start, isRead := q.Caller.StartOf(q.Caller.Call())
-	return isRead && start < q.Off
 }
 
 // lacksGroupFor reports whether err is a denial that q's caller might not have had from storage, and by which group.
@@ -159,7 +149,7 @@ func (g *Guard) halt(q ask.Question, why error) {
 // isAwaited reports whether a program may get q's answer.
 func isAwaited(q ask.Question) bool {
 	if q.IsRead() && !q.Direct {
-		return !q.IsReadAhead() && q.Caller.MayAwaitReply() && !q.Caller.ReadsElsewhere(q.Inode.Number())
+		return !q.IsReadAhead() && q.Caller.MayAwaitPage(q.Inode.Number())
 	}
 	return !q.Caller.IsKilled()
 }

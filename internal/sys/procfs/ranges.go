@@ -3,6 +3,8 @@ package procfs
 import (
 	"fmt"
 	"os"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -53,6 +55,18 @@ func (c Thread) StartOf(call SystemCall) (start uint64, isRead bool) {
 	return 0, false
 }
 
+// MayHaveBytesBefore reports whether c's call, which has come to off in a file, may be a read that began before that.
+// A call that is not known here may be one: AIO, io_uring, or a 32-bit program's. Of a hidden one nothing is known.
+// Those who call sendfile or splice must expect a short count, and get the error from their next call.
+func (c Thread) MayHaveBytesBefore(off uint64) bool {
+	call := c.Call()
+	if start, isRead := c.StartOf(call); isRead {
+		return start < off
+	}
+	_, isKnown := call.bytesTouched()
+	return off > 0 && !isKnown && !call.NamesPath() && call.Number != unix.SYS_SPLICE && call.Number != UnknownCall
+}
+
 // RangeOf returns the part of a file that c's call needs, and reports whether the call tells that.
 func (c Thread) RangeOf(call SystemCall) (start, length uint64, told bool) {
 	if call.Number == unix.SYS_READ || call.Number == unix.SYS_PREAD64 {
@@ -89,15 +103,49 @@ func mappedAt(maps string, address, size uint64) (start, length uint64, found bo
 	return 0, 0, false
 }
 
-// ReadsElsewhere reports whether c is seen in a read that needs no page of the file with that inode number.
-// A read also needs the pages that it fills, so the file must not be mapped.
-func (c Thread) ReadsElsewhere(ino uint64) bool {
-	call := c.Call()
-	if _, isRead := c.StartOf(call); !isRead {
-		return false
+// MayAwaitPage reports whether c may be waiting for a read of one page of the file with that inode number,
+// which it may also have only announced. One that waits sleeps until it has the answer, though a signal may wake it once.
+func (c Thread) MayAwaitPage(ino uint64) bool {
+	const mostSleeps = 8
+	sleeps := func() int { return StatusOf(int(c)).Number("voluntary_ctxt_switches") }
+	for first := sleeps(); c.MayAwaitReply(); {
+		before := sleeps()
+		if before > first+mostSleeps || c.needsNoPage(c.Call(), ino) || !c.MayAwaitReply() {
+			return false
+		}
+		if sleeps() == before { // so both looks were at one call
+			return true
+		}
 	}
+	return false
+}
+
+// lookingCalls reach a file system, but for no content. Close, fstat and lseek are left out,
+// since on amd64 they have the numbers of a 32-bit program's read, open and creat.
+var lookingCalls = append(map[string][]int{"amd64": {4, 6, 21, 89}}[runtime.GOARCH], // stat, lstat, access, readlink
+	unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+	unix.SYS_GETDENTS64, unix.SYS_CHDIR, unix.SYS_STATFS, unix.SYS_FCNTL, unix.SYS_FLOCK)
+
+// onlyLooks reports whether a call reads no file. An overlay copies one that is opened to be changed.
+func (s SystemCall) onlyLooks() bool {
+	switch s.Number {
+	case unix.SYS_OPENAT:
+		return s.Args[2]&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY
+	case unix.SYS_IOCTL: // isatty, which Python asks of each file that it opens
+		return slices.Contains([]uint32{unix.TCGETS, unix.TCGETS2}, uint32(s.Args[1]))
+	}
+	return slices.Contains(lookingCalls, s.Number)
+}
+
+// needsNoPage reports whether c's call is seen to need no page of that file. A call also needs the pages that hold its
+// arguments, so the file must not be mapped.
+func (c Thread) needsNoPage(call SystemCall, ino uint64) bool {
 	mayBeIt := func(shown uint64) bool { return uint32(shown) == uint32(ino) } // an overlay puts its layer in the top bits
-	if _, read := c.OpenFile(call.Args[0]); read == 0 || mayBeIt(read) {
+	if _, isRead := c.StartOf(call); isRead {
+		if _, read := c.OpenFile(call.Args[0]); read == 0 || mayBeIt(read) {
+			return false
+		}
+	} else if !call.onlyLooks() {
 		return false
 	}
 	maps := c.file("maps")

@@ -55,3 +55,10 @@ func TestACallThatUsesAMappingTellsWhichPagesItNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestA32BitReadIsNotTakenForACallThatOnlyLooks(t *testing.T) {
+	for _, number := range []int{3, 145, 180, 333, 378} { // read, readv, pread64, preadv, preadv2
+		call := SystemCall{Number: number}
+		assert.False(t, call.onlyLooks() || call.NamesPath(), number)
+	}
+}
