@@ -36,7 +36,7 @@ func TestAReaderGetsNoLockOnAFileThatAWriterHasLeftUnfinished(t *testing.T) {
 func TestAReaderMeetsAWritersLockOnARangeOrAnEmptyFile(t *testing.T) {
 	t.Parallel()
 	dir := filesNamed(t, "database", "idle", "linked later")
-	shell(t, dir, "touch held.lock free.lock")
+	shell(t, dir, "touch held.lock free.lock filled")
 	writer, err := os.OpenFile(dir+"/database", os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer writer.Close()
@@ -48,10 +48,11 @@ func TestAReaderMeetsAWritersLockOnARangeOrAnEmptyFile(t *testing.T) {
 	require.NoError(t, unix.Flock(openFD(t, dir+"/held.lock"), unix.LOCK_EX))
 	c := startCluster(t, 2, "--path", dir)
 	cached := func(node int, name string) int { return openFD(t, c.prefix(node)+dir+"/"+name) }
-	free, linked := cached(0, "free.lock"), cached(0, "linked later")
-	shell(t, dir, ": >free.lock; ln 'linked later' "+t.TempDir())
+	free, linked, filled := cached(0, "free.lock"), cached(0, "linked later"), cached(0, "filled")
+	shell(t, dir, ": >free.lock; echo whole >filled; ln 'linked later' "+t.TempDir())
 
 	assert.NoError(t, unix.Flock(free, unix.LOCK_SH))
+	assert.ErrorIs(t, unix.Flock(filled, unix.LOCK_SH), unix.ESTALE)
 	assert.NoError(t, lockRange(linked, unix.F_SETLK, unix.F_RDLCK))
 	for node := range 2 {
 		assert.ErrorIs(t, unix.Flock(cached(node, "held.lock"), unix.LOCK_SH), unix.ESTALE)

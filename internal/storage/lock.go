@@ -23,11 +23,9 @@ func (c *call) unlocked(path string, file item.Entry) error {
 	if err := c.testLock(fd, path, unix.ESTALE); err != nil {
 		return err
 	}
-	if file.Size == 0 { // it guards other files, and whoever opens it to lock it may truncate it
-		return nil
-	}
+	// Its bytes are proved by their own reads. An empty one may guard other files, and whoever opens it to lock it may truncate it.
 	st, err := c.settled(h)
-	if err == nil && (st.Mtime != file.Mtime || st.Size != file.Size) { // its bytes are proved by their own reads
+	if err == nil && (st.Size != file.Size || file.Size > 0 && st.Mtime != file.Mtime) {
 		return changedFile(path, st, false)
 	}
 	return err
