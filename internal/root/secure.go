@@ -1,9 +1,11 @@
 package root
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"path"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,6 +32,10 @@ type securing struct {
 	mostSteps, mostBytes atomic.Int64
 	// tooMany says that some directories were left out for their number.
 	tooMany atomic.Bool
+	// environments holds the paths from which the walk has started. One may lie in another.
+	environments sync.Map
+	// unseen counts the directories that may yet prove to be environments.
+	unseen atomic.Int64
 }
 
 // secure returns when the environments are fetched or have no more room, or this node is no longer the root.
@@ -40,12 +46,13 @@ func (r *Root) secure() {
 		return
 	}
 	defer r.securing.Store(nil)
-	if r.sleep(r.Spec.SecureAfter) != nil || !r.Ledger.Leading() {
+	if r.sleep(r.untilSecuring()) != nil || !r.Ledger.Leading() {
 		return
 	}
-	s.tops = r.environments()
-	s.start()
-	for s.takeBatch() {
+	s.findEnvironments()
+	for goesOn := true; goesOn; {
+		mayGrow := s.unseen.Load() > 0
+		goesOn = s.takeBatch() || mayGrow && r.sleep(retryEvery) == nil && r.Ledger.Leading()
 	}
 	switch p := s.progress(); {
 	case r.ctx.Err() != nil || !r.Ledger.Leading():
@@ -56,27 +63,60 @@ func (r *Root) secure() {
 	}
 }
 
-// environments returns the real paths of the live conda environments and venvs that the job caches. One may lie in another.
-func (r *Root) environments() (tops []string) {
-	cached := slices.Concat(r.Spec.Software, r.Spec.InPlace)
-	for _, e := range r.Spec.Environments {
-		tops = append(tops, e.Dirs...)
+// untilSecuring returns what is left of SecureAfter, which the first root to wait for it has begun.
+func (r *Root) untilSecuring() time.Duration {
+	id, now := r.id(note("securing")), r.Scheduler.Now()
+	if began, ok := r.Ledger.Get(id); ok && len(began) == binary.Size(uint64(0)) {
+		waited := now.Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(began))))
+		return r.Spec.SecureAfter - min(max(waited, 0), r.Spec.SecureAfter) // roots' clocks differ
 	}
-	named := slices.Clone(cached)
+	_ = r.Ledger.Put(id, binary.BigEndian.AppendUint64(nil, uint64(now.UnixMilli()))) // fails only when the next root takes over
+	return r.Spec.SecureAfter
+}
+
+// findEnvironments gives the walk the live conda environments and venvs that the job caches.
+// It looks at each directory in a task of its own, so that one which fails holds up no others.
+func (s *securing) findEnvironments() {
+	r := s.root
+	for _, e := range r.Spec.Environments {
+		for _, dir := range e.Dirs {
+			s.addEnvironment(dir)
+		}
+	}
+	named := slices.Concat(r.Spec.Software, r.Spec.InPlace)
 	for _, t := range r.Spec.Trees { // Software has only the outermost of these
 		named = append(named, t.Real)
 	}
+	s.unseen.Store(int64(len(named)))
 	for _, dir := range named {
-		_, d, err := r.resolveLive(dir)
-		for mayPass(err) && r.Ledger.Leading() && r.sleep(retryEvery) == nil {
-			_, d, err = r.resolveLive(dir)
-		}
-		if err == nil && isEnvironment(d.names) {
-			tops = append(tops, dir)
-		}
+		r.Scheduler.After(0, func() {
+			defer s.unseen.Add(-1)
+			_, d, err := r.resolveLive(dir)
+			for mayPass(err) && r.Ledger.Leading() && r.sleep(retryEvery) == nil {
+				_, d, err = r.resolveLive(dir)
+			}
+			if err == nil && isEnvironment(d.names) {
+				s.addEnvironment(dir)
+			}
+		})
 	}
-	// Only a real path lies within those of the cached directories.
-	return slices.DeleteFunc(tops, func(dir string) bool { return !job.WithinAny(dir, cached) || r.Spec.Saved(dir) })
+}
+
+// addEnvironment passes over any but a real path, which alone lies within those of the cached directories.
+func (s *securing) addEnvironment(dir string) {
+	if spec := s.root.Spec; !job.WithinAny(dir, slices.Concat(spec.Software, spec.InPlace)) || spec.Saved(dir) {
+		return
+	}
+	if _, known := s.environments.LoadOrStore(dir, nil); !known {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.addDir(dir)
+	}
+}
+
+func (s *securing) startsFrom(dir string) bool {
+	_, ok := s.environments.Load(dir)
+	return ok
 }
 
 func isEnvironment(names item.Listing) bool {
@@ -88,8 +128,8 @@ func (s *securing) takeBatch() bool {
 	r, before := s.root, s.progress()
 	// Content that the caches cannot keep would cost a fetch for nothing, or cost the input its room.
 	s.mostBytes.Store(min(r.keepable()/5, mostSecuredBytes))
-	crowded := r.Peers.Crowded() // which may pass, as after a stall of a disk
-	if crowded || r.fetchedBytes.Load() > r.keepable() {
+	crowded := r.Peers.Crowded() || r.fetchedBytes.Load() > r.keepable() // which may pass, as after a stall of a disk
+	if crowded {
 		s.mostBytes.Store(0)
 	}
 	s.mostSteps.Store(before.steps + securedAtOnce)
@@ -120,9 +160,7 @@ func (s *securing) ownNames(dir string, names item.Listing) item.Listing {
 	spec, isTop, isFull := s.root.Spec, isEnvironment(names), s.progress().names > mostSecuredNames
 	return slices.DeleteFunc(slices.Clone(names), func(n item.Name) bool {
 		switch p := path.Join(dir, n.Name); {
-		case job.Holds(p, s.tops...):
-			return false
-		case isTop && (n.Name == "pkgs" || !slices.Contains(s.tops, dir)), slices.Contains(spec.Paths, p), spec.Saved(p):
+		case s.startsFrom(p), isTop && (n.Name == "pkgs" || !s.startsFrom(dir)), slices.Contains(spec.Paths, p), spec.Saved(p):
 			return true
 		case isFull && n.Type != syscall.DT_REG && n.Type != syscall.DT_LNK:
 			s.tooMany.Store(true)

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -100,6 +101,57 @@ func TestSecuringGoesOnOnceTheCachesHaveRoomAgain(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		assert.False(t, f.Has(small))
 		f.locked(func() { f.crowded = false })
+		time.Sleep(10 * time.Minute)
+		assert.True(t, f.Has(small))
+	})
+}
+
+func TestANewRootWaitsOnlyTheRestOfTheTimeBeforeSecuring(t *testing.T) {
+	withEnvironment(t, func(f *fake) {
+		lost, end := context.WithCancel(f.Context())
+		go New(lost, f.root.Config).secure()
+		time.Sleep(50 * time.Second)
+		end()
+	}, func(f *fake) {
+		time.Sleep(9 * time.Second)
+		f.hasDone()
+		time.Sleep(5 * time.Second)
+		assert.Positive(t, f.chunkFetches())
+	})
+}
+
+func TestSecuringGoesOnOnceTheCachesKeepMoreThanWasFetched(t *testing.T) {
+	withEnvironment(t, func(f *fake) {
+		f.root.fetchedBytes.Store(f.root.keepable() / 2)
+		f.root.meanRoom.Store(f.root.CacheSize / 4)
+	}, func(f *fake) {
+		time.Sleep(10 * time.Minute)
+		assert.False(t, f.Has(small))
+		f.root.meanRoom.Store(f.root.CacheSize)
+		time.Sleep(10 * time.Minute)
+		assert.True(t, f.Has(small))
+	})
+}
+
+// A brokenTree is storage on which one directory fails.
+type brokenTree struct {
+	*fake
+	dir   string
+	until time.Time
+}
+
+func (b brokenTree) Entry(ctx context.Context, req storage.EntryRequest, buf []byte) (answer, error) {
+	if req.Path == b.dir && time.Now().Before(b.until) {
+		return answer{}, storage.ErrNothingRead
+	}
+	return b.fake.Entry(ctx, req, buf)
+}
+
+func TestATreeThatFailsKeepsNoOtherFromBeingSecured(t *testing.T) {
+	withEnvironment(t, func(f *fake) {
+		require.NoError(t, f.Put(f.root.id(item.Start), nil))
+		f.root.Storage, f.root.Spec.InPlace = brokenTree{f, "/d/sub", time.Now().Add(11 * time.Minute)}, []string{"/d/sub"}
+	}, func(f *fake) {
 		time.Sleep(10 * time.Minute)
 		assert.True(t, f.Has(small))
 	})
