@@ -1,6 +1,6 @@
 # Random reads of input that fits can fetch a few bytes twice
 
-Case: `history-forgotten-inodes-refetch`, now and then. Section: 9. Status: open.
+Case: `history-forgotten-inodes-refetch`, now and then. Section: 9. Status: fixed.
 
 **Found by** [a run of all the cases](../all-the-cases.md).
 
@@ -10,4 +10,4 @@ That was so in 2 runs of 9 at 3aa1cbc2, 1 of 33 at b2097102 and 1 of 17 at fc9bc
 **Cause.** Not proved. That is the size of a rank's read, so it was likely a piece whose chunk was fetched afterwards. A node asks for pieces once it guesses that the input will not fit (`seeks.note`),
 and early on it counts files that it expects to meet. Here that adds about a third.
 
-**Fix.** That guess is gone: [no node asks for pieces until the caches are full](../fetch-budget.md). The case has not been run since.
+**Fix.** That guess is gone: [no node asks for pieces until the caches are full](../fetch-budget.md). The case has since had no second fetch in 41 runs. At the earlier rate of 4 in 59, chance would give that one time in 18.
