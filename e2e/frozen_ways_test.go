@@ -161,6 +161,14 @@ scontrol release $(squeue --noheader --name=a.sh --format=%F); drain`)
 	assert.Equal(t, "train.py\n", c.stdout, c.stderr)
 }
 
+func TestFrozenCodeGetsNoCompiledFileOfALaterVersion(t *testing.T) {
+	c := asFreezer(t, `edit() { echo "v = $1" >lab.py; python -m compileall -qf --invalidation-mode unchecked-hash lab.py; }
+echo 'import lab; print(lab.v)' >train.py; edit 1
+held a --software . --exclude __pycache__ <<<'try -- srun python train.py'
+edit 22; release`)
+	assert.Equal(t, "1\n", c.stdout, c.stderr)
+}
+
 func TestNoFrozenBinaryLoadsAChangedLibrary(t *testing.T) {
 	c := asFreezer(t, `link() { echo "int version(void), printf(const char *, ...); int $1(void) { return !printf(\"%d\\n\", version()); }" | gcc -xc - "${@:2}"; }
 build ~/env/lib/libdeep.so 1; echo 'int x;' | gcc -shared -xc - -Wl,--no-as-needed -L ~/env/lib -ldeep '-Wl,-rpath,$ORIGIN' -o ~/env/lib/libsolver.so

@@ -80,6 +80,7 @@ DATA=$PWD/link/f $tc run -- /usr/bin/python3 show.py || echo new name refused
 $tc stop`)
 	assert.Equal(t, "saved saved\nsaved saved\nwrapper refused\nsaved\nsaved\nbare variable refused\nshell refused\nnew name refused\n", r.ok(t))
 	assert.Contains(t, r.stderr, `"link/f" leads there without {treecache}`)
+	assert.Contains(t, r.stderr, "put `env -u DATA` before treecache")
 	assert.Contains(t, r.stderr, `/link" leads to live storage`)
 }
 

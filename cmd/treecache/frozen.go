@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/outline"
 	"kestrel.example/treecache/internal/launch/submit"
+	"kestrel.example/treecache/internal/prefetch/imports"
 	"kestrel.example/treecache/internal/sys/symlinks"
 )
 
@@ -40,6 +41,8 @@ func (f *jobFlags) serveFrozen(ctx context.Context) error {
 	f.FrozenEnvironment, f.FrozenCode, f.Unfrozen, f.FrozenLinks = r.Environment, r.Code, slices.Clone(r.Live), o.Links
 	f.Software = append(f.Software, r.Code...)
 	f.layout = outline.Layout{Outline: o, Dirs: dirs}
+	// Compiled files that were not saved stay absent, since Python need not check the live ones against the frozen source.
+	f.Unfrozen = slices.DeleteFunc(f.Unfrozen, func(path string) bool { return filepath.Base(path) == imports.CacheDir })
 	f.Unlisted = r.Unlisted
 	inputs := job.Fill(slices.Concat(f.Paths, f.Preloads), "")
 	f.serveLinked(inputs, snapshots)

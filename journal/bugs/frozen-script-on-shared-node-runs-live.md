@@ -9,4 +9,6 @@ Case: `frozen-script-on-shared-node-runs-live`. Group: `records`. Status: open.
 
 **Fix.** None yet. [A plain `srun` is refused](frozen-job-on-shared-node-runs-live.md). Serving it needs a mount namespace for the job, and so a plugin. Refusing every frozen job on shared nodes would also refuse the arrays that use `treecache run`.
 
+To refuse a submission whose script spells `/treecache` without `--exclusive` was weighed, and not built. It would refuse jobs that only read input there, and those of partitions that always give whole nodes. Looking only for the frozen directory's path would miss `/treecache$PWD`.
+
 **Test.** `testbed/known/testdata/frozen-script-on-shared-node-runs-live.sh` shows it.

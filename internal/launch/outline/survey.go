@@ -292,5 +292,6 @@ func (s *Survey) isWanted(path string, file File) bool {
 		return false
 	}
 	runs := strings.HasPrefix(file.Text, "#!") || file.Binary != nil && !library.MatchString(path)
-	return file.Mode.IsDir() || runs || slices.Contains([]string{"bin", "lib", "lib64", "ssl", "site-packages"}, filepath.Base(dir))
+	marksPackage := filepath.Base(path) == "__init__.py" && strings.HasSuffix(filepath.Dir(dir), "/site-packages")
+	return file.Mode.IsDir() || runs || marksPackage || slices.Contains([]string{"bin", "lib", "lib64", "ssl", "site-packages"}, filepath.Base(dir))
 }

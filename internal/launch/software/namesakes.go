@@ -15,16 +15,23 @@ import (
 // moduleFile matches what Python can import, and has its name.
 var moduleFile = regexp.MustCompile(`^([^.]+)\.(?:pyc?|(?:[^.]+\.)?so)$`)
 
+// scaffolding is what any project may have at its top, and no other imports.
+var scaffolding = strings.Fields("test tests setup conftest")
+
 // namesake returns a name in dir that the Python of a site-packages directory also finds elsewhere, or "".
 func (f *finder) namesake(dir, packages string) string {
 	installed := f.installedNames(dir, packages)
+	isRegular := func(path string) bool {
+		return moduleFile.MatchString(filepath.Base(path)) || f.has(path, "__init__.py")
+	}
 	for _, e := range f.list(dir) {
 		name := importName(e)
-		switch {
-		case !installed[name] && !slices.Contains(standardModules, name):
-		case isModuleFile(e), f.has(dir, name+"/__init__.py"):
+		switch others := installed[name]; {
+		case others == nil && !slices.Contains(standardModules, name):
+		case slices.Contains(scaffolding, name) && f.searchesFirst(dir): // so the ranks' own script gets this one anyway
+		case isRegular(dir + "/" + e.Name):
 			return name
-		case installed[name] && slices.ContainsFunc(f.list(dir+"/"+name), isModuleFile): // both may be parts of a namespace package
+		case others != nil && !slices.ContainsFunc(others, isRegular) && slices.ContainsFunc(f.list(dir+"/"+name), isModuleFile): // both are parts of a namespace package
 			return name
 		}
 	}
@@ -35,12 +42,12 @@ func isModuleFile(e item.Name) bool { return moduleFile.MatchString(e.Name) }
 
 func importName(e item.Name) string { return moduleFile.ReplaceAllString(e.Name, "$1") }
 
-// installedNames returns what the Python of a site-packages directory may import, but for its standard library and what dir has.
-func (f *finder) installedNames(dir, packages string) map[string]bool {
-	names := map[string]bool{}
+// installedNames returns the paths, by name, of what the Python of a site-packages directory may import, but for its standard library and what dir has.
+func (f *finder) installedNames(dir, packages string) map[string][]string {
+	names := map[string][]string{}
 	add := func(from string) {
 		for _, e := range f.list(from) {
-			names[importName(e)] = true
+			names[importName(e)] = append(names[importName(e)], from+"/"+e.Name)
 		}
 	}
 	for _, site := range f.siteDirs(packages) {
@@ -49,7 +56,7 @@ func (f *finder) installedNames(dir, packages string) map[string]bool {
 			for _, path := range f.addedPaths(site + "/" + e.Name) {
 				switch isPackage := strings.HasSuffix(e.Name, ".py"); {
 				case isPackage && f.realPath(filepath.Dir(path)) != dir:
-					names[filepath.Base(path)] = true
+					names[filepath.Base(path)] = append(names[filepath.Base(path)], path)
 				case !isPackage && filepath.IsAbs(path) && f.realPath(path) != dir:
 					add(path)
 				}

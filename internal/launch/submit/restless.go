@@ -15,7 +15,7 @@ import (
 )
 
 // versionAtRest is versionOf, but starts again if the save has met what running programs write without being asked to:
-// Python's compiled files, and jobs' output. Those then stay live. Any other change fails it.
+// Python's compiled files, and jobs' output. Those are then left out. Any other change fails it.
 func (r Request) versionAtRest(ctx context.Context, s store, record *Record, dir string) (string, error) {
 	const mostSaves = 10
 	for saves, began := 1, time.Now(); ; saves++ {
@@ -37,7 +37,7 @@ func (r Request) versionAtRest(ctx context.Context, s store, record *Record, dir
 	}
 }
 
-// leaveCompiledSince leaves those directories of compiled files live that have changed since then. Python uses none that its source does not match.
+// leaveCompiledSince leaves out those directories of compiled files that have changed since then.
 func (r *Record) leaveCompiledSince(dir string, since time.Time) {
 	const skew = 5 * time.Second
 	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error { // the save reports what cannot be read
