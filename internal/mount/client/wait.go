@@ -83,7 +83,9 @@ func (c *Client) end(id item.ID, err error) {
 		c.link.Send(protocol.OpWant, protocol.Want{Key: w.key, Need: w.need}.Encode()) // a rank's wish has crossed it
 		return
 	}
-	w.err = err
+	if w.err = err; err == nil {
+		c.lastCame = time.Now()
+	}
 	close(w.done)
 	if err == nil || w.need&protocol.Demand == 0 {
 		delete(c.waits, id)
@@ -96,13 +98,17 @@ func (c *Client) end(id item.ID, err error) {
 	})
 }
 
-// want returns the wait for key, and since when a rank has waited for it.
+// want returns the wait for key, and since when a rank has waited for it. That time begins again
+// once the first waiter's whole deadline has passed, if items have come since it gave up.
 func (c *Client) want(key item.Key, urgency item.Urgency) (*wait, time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w := c.ask(key, protocol.NeedOf(urgency))
 	if urgency != item.Demand {
 		return w, time.Now()
+	}
+	if gaveUp := w.demanded.Add(c.patience); c.lastCame.After(gaveUp) && time.Since(gaveUp) > c.patience/5 {
+		w.demanded = time.Now()
 	}
 	return w, w.demanded
 }
