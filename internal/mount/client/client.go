@@ -42,8 +42,6 @@ type Client struct {
 	mu    sync.Mutex // guards the fields below, and each wait's
 	link  *link.Link // nil while the cache process is away
 	waits map[item.ID]*wait
-	// lastCame is when the latest item came that had been asked for.
-	lastCame time.Time
 	// stranded is the last word that the job has no root, heard at strandedAt.
 	stranded   protocol.Stranded
 	strandedAt time.Time

@@ -128,30 +128,13 @@ func TestTheDeadlineRunsFromTheFirstWaiterAndThenReadsFailAtOnce(t *testing.T) {
 	})
 }
 
-func TestALaterCallWaitsAgainOnceItemsComeAgain(t *testing.T) {
+func TestACallThatComesAfterTheFirstWaitersDeadlineHasItsOwn(t *testing.T) {
 	withClient(t, func(t *testing.T, f *fixture) {
-		another := func(index uint32) {
-			other := item.ChunkOf("/other", index)
-			f.Prefetch(other)
-			f.process.Send(protocol.OpReady, protocol.EncodeID(f.salt.ID(other)))
-			synctest.Wait()
-		}
-		failsAtOnce := func(why string) {
-			began := time.Now()
-			require.Error(t, <-f.rank())
-			require.Zero(t, time.Since(began), why)
-		}
 		require.Error(t, <-f.rank())
-		time.Sleep(time.Minute)
-		failsAtOnce("the outage goes on")
-
-		another(0)
+		time.Sleep(patience / 6)
 		began := time.Now()
 		require.Error(t, <-f.rank())
-		require.Equal(t, patience, time.Since(began))
-		time.Sleep(patience / 6)
-		another(1)
-		failsAtOnce("it may be the same call")
+		require.Zero(t, time.Since(began), "it may be the same call")
 
 		time.Sleep(patience / 6)
 		later := f.rank()

@@ -83,9 +83,7 @@ func (c *Client) end(id item.ID, err error) {
 		c.link.Send(protocol.OpWant, protocol.Want{Key: w.key, Need: w.need}.Encode()) // a rank's wish has crossed it
 		return
 	}
-	if w.err = err; err == nil {
-		c.lastCame = time.Now()
-	}
+	w.err = err
 	close(w.done)
 	if err == nil || w.need&protocol.Demand == 0 {
 		delete(c.waits, id)
@@ -98,8 +96,8 @@ func (c *Client) end(id item.ID, err error) {
 	})
 }
 
-// want returns the wait for key, and since when a rank has waited for it. That time begins again
-// once the first waiter's whole deadline has passed, if items have come since it gave up.
+// want returns the wait for key, and since when a rank has waited for it. That time begins again once
+// the first waiter's whole deadline has passed, since a call that had been queued behind it would be late already.
 func (c *Client) want(key item.Key, urgency item.Urgency) (*wait, time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,7 +105,7 @@ func (c *Client) want(key item.Key, urgency item.Urgency) (*wait, time.Time) {
 	if urgency != item.Demand {
 		return w, time.Now()
 	}
-	if gaveUp := w.demanded.Add(c.patience); c.lastCame.After(gaveUp) && time.Since(gaveUp) > c.patience/5 {
+	if time.Since(w.demanded) > c.patience*6/5 {
 		w.demanded = time.Now()
 	}
 	return w, w.demanded
