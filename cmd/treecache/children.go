@@ -108,6 +108,10 @@ func runCache(in supervisor.Inheritance) error {
 		return err
 	}
 	in.WatchOthers()
+	// A root node's heap is mostly the ledger's index, which stays. A job of under 5 GiB cannot spare as much again.
+	if ram, _ := job.RAM(os.DirFS("/")); ram < 5<<30 {
+		defer job.LimitGarbage(20 * int(max(ram>>30, 1)))()
+	}
 	return cache.Run(context.Background(), in.Local, in.Cache, control, peers, in.Beat)
 }
 

@@ -3,6 +3,8 @@ package job
 import (
 	"io/fs"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 )
@@ -28,6 +30,13 @@ func RAM(root fs.FS) (limit, kills int64) {
 		}
 	}
 	return limit, kills
+}
+
+// LimitGarbage has this process collect its garbage at so many percent of its heap, until done is called.
+func LimitGarbage(percent int) (done func()) {
+	debug.SetGCPercent(percent)
+	ballast := make([]byte, 32<<20) // or a small heap would be collected all the time. It counts, and is never touched
+	return func() { runtime.KeepAlive(ballast) }
 }
 
 // OwnRAM returns how many bytes of memory this process has that no file backs.

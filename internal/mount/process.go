@@ -36,9 +36,7 @@ import (
 func Run(ctx context.Context, local job.Local, cache *os.File, supervision fuse.Supervision, ready func()) error {
 	// The heap is mostly inodes, which stay, so room for as much garbage would be wasted. A job of under 5 GiB can spare less still.
 	memoryLimit, killedBefore := job.RAM(os.DirFS("/"))
-	debug.SetGCPercent(10 * int(min(max(memoryLimit>>30, 1), 5)))
-	// But a small heap would be collected all the time. This counts, and is never touched.
-	defer runtime.KeepAlive(make([]byte, 32<<20))
+	defer job.LimitGarbage(10 * int(min(max(memoryLimit>>30, 1), 5)))()
 	report := inheritReport(local, killedBefore)
 	traces := newTraces(local, supervision.Inherited)
 	items, err := client.New(local, cache, func(s *status.Mount) {

@@ -38,6 +38,8 @@ type slidingWindow struct {
 	longestStep int64
 	// firstStep, unless it is 0, has the first come in time even if the other caches are far smaller than this node's.
 	firstStep int64
+	// mostStamps, unless it is 0, bounds the memory for stamps where items are tiny. A node is then followed only so many items back.
+	mostStamps int
 
 	mu sync.Mutex // guards the fields below
 	// size is how far a node may lead, and reach how far behind one can be and still be waited for.
@@ -105,7 +107,7 @@ func (w *slidingWindow) isFresh(id item.ID) bool {
 func (w *slidingWindow) fetched(id item.ID, bytes int) (survey bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.clock >= w.turnAt {
+	if w.clock >= w.turnAt || w.mostStamps > 0 && len(w.stamps) >= w.mostStamps {
 		w.stamps, w.older, w.turnAt = map[item.ID]int64{}, w.stamps, w.clock+w.reach
 	}
 	if !w.follows(id, w.tail) { // or else it was lost before the slowest node came, and keeps its place

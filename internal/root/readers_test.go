@@ -38,6 +38,16 @@ func (r *race) holds(pause time.Duration, chunks ...int) bool {
 	return !r.admits(chunkID(r.fetches), item.Demand)
 }
 
+func TestTinyItemsTakeOnlySoManyStamps(t *testing.T) {
+	r := newRace()
+	r.mostStamps = 200
+	for ; r.fetches < 10_000; r.fetches++ {
+		r.fetched(chunkID(r.fetches), 0)
+	}
+	assert.LessOrEqual(t, len(r.stamps)+len(r.older), 400)
+	assert.True(t, r.isFresh(chunkID(r.fetches-200)))
+}
+
 func TestGuessesStopBeforeRanksWaitAndTheSlowestNodeNeverDoes(t *testing.T) {
 	r := newRace()
 	assert.True(t, r.holds(0, 5))
