@@ -78,11 +78,24 @@ func (w *Wait) ownCallStart() uint64 {
 	if !w.IsRead() {
 		return 0
 	}
-	start, known := w.Caller.ReadStart(w.Off)
+	start, known := w.Caller.CopyStart(w.Caller.Call())
+	if !known {
+		start, known = w.Caller.ReadStart(w.Off)
+	}
 	if !known {
 		start = w.Off - min(w.Off, usualRead)
 	}
 	return max(start, w.farthestStart())
+}
+
+// CutsCopyShort reports whether w has ended only for the time that its call has spent on earlier bytes, and that
+// call is one such as sendfile. Linux gives it those bytes and no error, and its caller must then ask for the rest.
+func (w *Wait) CutsCopyShort() bool {
+	if !w.hasWaited() || w.timed.Err() == nil || w.callLeft(w.Off) <= w.tracker.callPatience()-w.tracker.patience {
+		return false
+	}
+	start, known := w.Caller.CopyStart(w.Caller.Call())
+	return known && start < w.Off
 }
 
 // endWithCall ends the wait when it, or a call that depends on it, is out of time. It looks again and
@@ -108,6 +121,9 @@ func (w *Wait) endWithCall(looked func()) {
 
 // publishDeadline returns how long w may still wait. Until withdraw is called, that also holds if the mount process hangs or dies.
 func (w *Wait) publishDeadline() (left time.Duration, withdraw func()) {
+	if time.Since(w.Arrived) >= w.tracker.patience && w.OwnLeft() <= 0 { // thousands can be at once, and need not each search the history
+		return 0, func() {}
+	}
 	h := &w.tracker.history
 	call := w.callLeft(w.farthestStart())
 	if call <= 0 && w.IsRead() {

@@ -1,7 +1,6 @@
 package fuse
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -41,9 +40,9 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 	w, n := fs.begin(&in.InHeader)
 	w.Arrived = arrived
 	setRange(&w.Question, in)
-	ctx, leave := fs.room.enter(w, in.Unique)
-	defer leave()
-	if ctx == nil {
+	v := fs.room.enter(w, in.Unique)
+	defer fs.room.leave(v)
+	if v.ctx == nil {
 		return 0, fuse.EIO // which no program gets
 	}
 	counted := !isRankFile(n)
@@ -55,13 +54,16 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 		if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) == 0 {
 			return nil
 		}
-		return file.ReadAt(ctx, buf, int64(in.Offset))
+		return file.ReadAt(v.ctx, buf, int64(in.Offset))
 	})
-	if errors.Is(err, item.ErrCostlyGuess) || err != nil && ctx != w && errors.Is(context.Cause(ctx), errNoRoom) { // no rank sees this
+	if errors.Is(err, item.ErrCostlyGuess) || err != nil && v.left != nil && v.provedAhead() { // no rank sees this
 		w.Finish(nil, item.Entry{})
 		return 0, fuse.EIO
 	}
-	if w.FinishRead(err); err != nil {
+	unseen := err != nil && (w.IsReadAhead() || v.provedAhead() || w.CutsCopyShort())
+	if w.FinishRead(err); unseen {
+		return 0, fuse.Status(ask.Errno(err))
+	} else if err != nil {
 		return 0, fs.fail(w, err)
 	}
 	if counted {

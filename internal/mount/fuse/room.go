@@ -3,7 +3,6 @@ package fuse
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -24,8 +23,8 @@ type room struct {
 	used atomic.Int64
 
 	mu sync.Mutex // guards pages
-	// pages holds each thread's latest reads of one page that have found the room full, in order.
-	pages map[procfs.Thread][]pageRead
+	// pages holds each thread's latest reads of one page, in order.
+	pages map[procfs.Thread][]*visit
 }
 
 // A roomSize is the RAM that all reads may take, and the least that one counts for, so that their number stays below the kernel's limit.
@@ -47,15 +46,6 @@ func roomFor(ram, kernelsLimit int64) roomSize {
 // besideReply is the most that a waiting read takes for its goroutines, and for a snapshot's frame as it is stored and decoded.
 const besideReply = 300 << 10
 
-// A pageRead closes left soon after it has been dropped.
-type pageRead struct {
-	id   uint64
-	drop func()
-	left chan struct{}
-}
-
-var errNoRoom = errors.New("too many reads are under way")
-
 // share returns what a read of some length counts for.
 func (r roomSize) share(length int) int64 {
 	return max(int64(replySize(length))+besideReply, r.leastShare)
@@ -64,50 +54,76 @@ func (r roomSize) share(length int) int64 {
 // fewestReads returns how many of the kernel's own reads are sure to fit.
 func (r roomSize) fewestReads() int64 { return r.bytes / r.share(view.KernelRead) }
 
-// enter returns the context of the read with an ID, or nil if it is refused. Either way it must leave.
-// A read whose context ends with errNoRoom has proved to be ahead of need.
-func (r *room) enter(w *deadline.Wait, id uint64) (ctx context.Context, leave func()) {
-	share := r.share(int(w.End - w.Off))
-	release := func() { r.used.Add(-share) }
-	switch full := r.used.Add(share) > r.bytes; {
-	case !full || w.Direct:
-	case w.IsReadAhead():
-		return nil, release
-	case w.Caller != 0:
-		dropped, drop := context.WithCancel(context.Background())
-		read := pageRead{id, drop, make(chan struct{})}
-		if earlier, ok := r.notePage(w.Caller, read); ok {
-			if earlier.drop(); earlier.id != id {
-				timed.Wait(earlier.left, procfs.Patience)
-			}
-		}
-		ctx, cancel := context.WithCancelCause(w)
-		stop := context.AfterFunc(dropped, func() { cancel(errNoRoom) })
-		return ctx, func() { r.forgetPage(w.Caller, id); stop(); cancel(nil); release(); close(read.left) }
-	}
-	return w, release
+// A visit is a read's stay in the room.
+type visit struct {
+	// ctx is nil if the read is refused.
+	ctx   context.Context
+	id    uint64
+	share int64
+	// thread is set for a read of one page, and ahead is cancelled once that has proved to be ahead of need.
+	thread   procfs.Thread
+	ahead    context.Context
+	setAhead func()
+	// left is there if that ends the read, and is closed when it has.
+	left chan struct{}
 }
 
-// notePage returns the read of a thread's that two others have now followed. Nothing in a read of one page says whether it is
-// needed. But a thread that needs one waits for it, and the kernel can have held back only one that it had made before.
-func (r *room) notePage(c procfs.Thread, latest pageRead) (ahead pageRead, ok bool) {
+func (v *visit) provedAhead() bool { return v.ahead != nil && v.ahead.Err() != nil }
+
+// enter begins the visit of the read with an ID. It must leave even if it is refused.
+func (r *room) enter(w *deadline.Wait, id uint64) *visit {
+	v := &visit{ctx: w, id: id, share: r.share(int(w.End - w.Off))}
+	full := r.used.Add(v.share) > r.bytes
+	if w.IsReadAhead() && full {
+		v.ctx = nil
+	}
+	if w.IsReadAhead() || w.Direct || w.Caller == 0 {
+		return v
+	}
+	v.thread = w.Caller
+	if v.ahead, v.setAhead = context.WithCancel(context.Background()); full {
+		v.left = make(chan struct{})
+	}
+	if earlier := r.notePage(v); earlier != nil {
+		if earlier.setAhead(); earlier.left != nil && earlier != v {
+			timed.Wait(earlier.left, procfs.Patience) // or such reads would come faster than they go
+		}
+	}
+	if full {
+		ctx, cancel := context.WithCancel(w)
+		context.AfterFunc(v.ahead, cancel)
+		v.ctx = ctx
+	}
+	return v
+}
+
+func (r *room) leave(v *visit) {
+	r.used.Add(-v.share)
+	if v.thread == 0 {
+		return
+	}
+	if v.setAhead(); v.left != nil {
+		close(v.left)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	reads := slices.SortedFunc(slices.Values(append(r.pages[c], latest)), func(a, b pageRead) int { return cmp.Compare(a.id, b.id) })
-	if ok = len(reads) > 2; ok {
+	if r.pages[v.thread] = slices.DeleteFunc(r.pages[v.thread], func(other *visit) bool { return other == v }); len(r.pages[v.thread]) == 0 {
+		delete(r.pages, v.thread)
+	}
+}
+
+// notePage returns any read of a thread's that two others have now followed. Nothing in a read of one page says whether it is
+// needed. But a thread that needs one waits for it, and the kernel can have held back only one that it had made before.
+func (r *room) notePage(latest *visit) (ahead *visit) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	reads := slices.SortedFunc(slices.Values(append(r.pages[latest.thread], latest)), func(a, b *visit) int { return cmp.Compare(a.id, b.id) })
+	if len(reads) > 2 {
 		ahead, reads = reads[0], reads[1:]
 	}
 	if r.pages == nil {
-		r.pages = map[procfs.Thread][]pageRead{}
+		r.pages = map[procfs.Thread][]*visit{}
 	}
-	r.pages[c] = reads
-	return ahead, ok
-}
-
-func (r *room) forgetPage(c procfs.Thread, id uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.pages[c] = slices.DeleteFunc(r.pages[c], func(p pageRead) bool { return p.id == id }); len(r.pages[c]) == 0 {
-		delete(r.pages, c)
-	}
+	r.pages[latest.thread] = reads
+	return ahead
 }
