@@ -23,7 +23,7 @@ const (
 	maxLinks = 4
 	// longestRead is the most bytes that count as one call's. To fail a longer read that is
 	// making progress would give a short count, which many programs take for the file's end.
-	longestRead = 1 << 40
+	longestRead = 8 << 20
 	// usualRead is taken for a call's length where /proc hides it.
 	usualRead = 1 << 20
 	// maxHistory bounds the history's memory, whatever the deadline.
