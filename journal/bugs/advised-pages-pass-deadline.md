@@ -1,5 +1,5 @@
 # While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages
-Case: `advised-pages-pass-deadline`. Group: `deadline`. Status: open.
+Case: `advised-pages-pass-deadline`. Group: `deadline`. Status: fixed.
 
 **Found by** the author of the fix for larger records.
 
@@ -7,6 +7,8 @@ Case: `advised-pages-pass-deadline`. Group: `deadline`. Status: open.
 
 **Cause.** A read ahead of one page looks like the read of a page that is needed, so it is not refused.
 
-**Fix.** None was tried. `mayAwaitReply` could tell them apart, but a wrong guess would give a program an error that nothing reports.
+**Fix.** A read of one page that two others of its thread have followed [is sure to be ahead](announced-records-run-job-out-of-ram.md), and is dropped when there is no room. So the kernel holds none back.
 
-**Test.** Its script. It showed in the one run, and the control passed.
+That alone gave 30 to 42 s on a crowded machine. The 12,288 that had found room failed together, and each searched the history three times and inspected its caller. One that has proved to be ahead now does neither.
+
+**Test.** `TestWithNoRoomOnlyAThreadsLastTwoPagesAreAwaited`, and its script, which now takes 26 or 27 s.

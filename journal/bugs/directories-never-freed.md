@@ -17,3 +17,6 @@ Most of that is the ledger's index, which must count every item's fetches, and t
 The last only puts the end off, and its cost to streams was not measured, so it was left out. The script now has 160,000 samples, so that it plainly shows what is left.
 
 **Tests.** `TestAPlanKeepsOnlySoManyDirectoriesOfInput` and `TestShortListingsAreBoundedByTheirNumber`, both seen to fail without the change.
+
+**A second attempt.** At 45 MB of heap, the index had 16 MB and the stamps 14. The stamps are now bounded by number, at one for each 512 bytes of the arena (`TestTinyItemsTakeOnlySoManyStamps`). In a job of under 5 GiB, the cache process collects garbage at 20 to 80%.
+The index and the ledger still grow, by an estimated 250 bytes a sample. They count every item's fetches, which the promise needs. To put the index in a mapped file would leave the ledger, which is in RAM, so it was not built.
