@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -26,6 +27,8 @@ type Wait struct {
 
 	// inherited says that an earlier mount process has left the request.
 	inherited bool
+	// hasCopied says that the call was last seen to be such as sendfile, and to have earlier bytes.
+	hasCopied atomic.Bool
 
 	once   sync.Once
 	timed  context.Context
@@ -78,10 +81,8 @@ func (w *Wait) ownCallStart() uint64 {
 	if !w.IsRead() {
 		return 0
 	}
-	start, known := w.Caller.CopyStart(w.Caller.Call())
-	if !known {
-		start, known = w.Caller.ReadStart(w.Off)
-	}
+	start, known, copies := w.Caller.CallStart(w.Off)
+	w.hasCopied.Store(copies && start < w.Off)
 	if !known {
 		start = w.Off - min(w.Off, usualRead)
 	}
@@ -91,11 +92,7 @@ func (w *Wait) ownCallStart() uint64 {
 // CutsCopyShort reports whether w has ended only for the time that its call has spent on earlier bytes, and that
 // call is one such as sendfile. Linux gives it those bytes and no error, and its caller must then ask for the rest.
 func (w *Wait) CutsCopyShort() bool {
-	if !w.hasWaited() || w.timed.Err() == nil || w.callLeft(w.Off) <= w.tracker.callPatience()-w.tracker.patience {
-		return false
-	}
-	start, known := w.Caller.CopyStart(w.Caller.Call())
-	return known && start < w.Off
+	return w.hasCopied.Load() && w.timed.Err() != nil && w.callLeft(w.Off) > w.tracker.callPatience()-w.tracker.patience
 }
 
 // endWithCall ends the wait when it, or a call that depends on it, is out of time. It looks again and

@@ -7,8 +7,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// CopyStart returns the offset at which c's call began, and reports whether that is a copy from a descriptor which shows it.
-func (c Thread) CopyStart(call SystemCall) (start uint64, known bool) {
+// CallStart returns the offset in its file at which c's call or page fault began, given that it has come to off, unless that is hidden.
+// It also reports whether the call is such as sendfile, whose caller must expect a short count.
+func (c Thread) CallStart(off uint64) (start uint64, known, copies bool) {
+	call := c.Call()
+	if start, copies = c.copyStart(call); copies {
+		return start, true, true
+	}
+	if length, ok := call.bytesTouched(); ok {
+		return off - min(off, length), true, false
+	}
+	start, known = c.StartOf(call)
+	return start, known, false
+}
+
+// copyStart is StartOf for a copy from a descriptor.
+func (c Thread) copyStart(call SystemCall) (start uint64, known bool) {
 	var fd, offsetAt uint64
 	switch call.Number {
 	case unix.SYS_SENDFILE:
