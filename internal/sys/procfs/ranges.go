@@ -11,16 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadStart returns the offset in its file at which c's read or page fault began, given
-// that it has come to off. It reports false if that is hidden.
-func (c Thread) ReadStart(off uint64) (start uint64, known bool) {
-	call := c.Call()
-	if length, ok := call.bytesTouched(); ok {
-		return off - min(off, length), true
-	}
-	return c.StartOf(call)
-}
-
 // bytesTouched returns how much of a file a call may need that does not show where it began. It copies from a descriptor, or uses a mapping.
 func (s SystemCall) bytesTouched() (length uint64, known bool) {
 	switch s.Number {

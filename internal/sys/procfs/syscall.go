@@ -2,9 +2,7 @@ package procfs
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -71,15 +69,7 @@ func (c Thread) openFlags(call SystemCall) (flags uint64) {
 	case unix.SYS_OPENAT:
 		flags = call.Args[2]
 	case unix.SYS_OPENAT2:
-		how := Promptly(func() string {
-			word := make([]byte, binary.Size(uint64(0)))
-			if memory, err := os.Open(c.Path("mem")); err == nil {
-				defer memory.Close()
-				_, _ = memory.ReadAt(word, int64(call.Args[2])) // it may have been killed
-			}
-			return string(word)
-		})
-		_, _ = binary.Decode([]byte(how), binary.NativeEndian, &flags) // or /proc was too slow
+		flags, _ = c.wordAt(call.Args[2])
 	}
 	return flags
 }
