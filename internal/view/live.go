@@ -142,12 +142,17 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 	}
 	kind, end := item.KindChunk, off+int64(len(p))
 	byWarmer, _ := ctx.Value(WarmerKey{}).(bool)
-	if n.entry.Chunks() > 1 && n.tree.ahead != nil && !byWarmer && item.UrgencyOf(ctx) == item.Demand {
+	isRanks := n.entry.Chunks() > 1 && n.tree.ahead != nil && !byWarmer && item.UrgencyOf(ctx) == item.Demand
+	if isRanks {
 		thread, _ := ctx.Value(ThreadKey{}).(uint32)
 		kind = n.tree.ahead.Note(LargeFile{path, n.entry.Size, n.streamed}, Read{off, int64(len(p)), thread})
 	}
 	if kind != item.KindPiece {
-		return readItems(ctx, items, item.Cover(kind, path, off, end), p, off)
+		// The bytes that have no fetch left may be only those of the chunk's other readers.
+		err := readItems(ctx, items, item.Cover(kind, path, off, end), p, off)
+		if !isRanks || n.streamed || n.entry.Size > item.MaxPieced || !errors.Is(err, item.ErrSpent) {
+			return err
+		}
 	}
 	pieces, err := piecesFor(ctx, LargeFile{Path: path, Size: n.entry.Size}, off, end)
 	if err != nil {

@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,4 +38,25 @@ func TestPiecesFollowTheRanksCallAndNotTheKernelsRequest(t *testing.T) {
 
 	pageSize = 16 * page
 	assert.Equal(t, []item.Key{piece(16, 16), piece(32, 32), piece(64, 16)}, pieces(callFor{20 * page, 70 * page}, 16, 80), "pages of 64 KiB")
+}
+
+// spentChunk is a file whose chunks cannot be had whole, and the rule that asks for them so.
+type spentChunk struct{ Items }
+
+func (spentChunk) Note(LargeFile, Read) item.Kind { return item.KindChunk }
+
+func (spentChunk) ReadAt(_ context.Context, key item.Key, p []byte, _ int) error {
+	if off, length := key.Range(); off+length > item.ChunkSize/2 {
+		return item.ErrSpent
+	}
+	copy(p, "own bytes")
+	return nil
+}
+
+func TestAReadFailsOnlyIfItsOwnBytesHaveNoFetchLeft(t *testing.T) {
+	file := &liveNode{tree: &liveTree{items: spentChunk{}, ahead: spentChunk{}}, entry: item.Entry{Mode: syscall.S_IFREG, Size: 4 * item.ChunkSize}}
+	p := make([]byte, pageSize)
+	assert.NoError(t, file.ReadAt(t.Context(), p, 0))
+	assert.Equal(t, "own bytes", string(p[:9]))
+	assert.ErrorIs(t, file.ReadAt(t.Context(), p, item.ChunkSize/2), item.ErrSpent)
 }

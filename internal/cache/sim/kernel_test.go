@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/bits"
 	"slices"
 	"sync"
@@ -68,6 +69,9 @@ func (k *kernel) Whole(context.Context, item.Key) (item.Answer, error) { panic("
 func (k *kernel) ReadAt(_ context.Context, key item.Key, _ []byte, _ int) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if key == k.current.spent {
+		return item.ErrSpent
+	}
 	k.keys = append(k.keys, key)
 	return nil
 }
@@ -111,7 +115,7 @@ type window struct{ start, size, async, lastRead int64 }
 
 func (k *kernel) read(records []record, mapped bool, h readPattern) {
 	t := &thread{rank: k.node.read(nil, h), kernel: k, mapped: mapped, records: records, windows: map[string]*window{}}
-	t.more = t.step
+	t.more, t.underKernel = t.step, true
 }
 
 // step returns the items of t's next request, or none when it has read all.
@@ -119,7 +123,16 @@ func (t *thread) step() []item.Key {
 	for at := t.request.from; t.turnedDown && at < t.request.to; at++ {
 		t.kernel.pages[filePage{t.request.file.Path, at}] = failed
 	}
-	t.turnedDown = false
+	if t.turnedDown = false; t.spent != (item.Key{}) { // the view learns of that only now
+		keys, err := t.askView()
+		if t.spent = (item.Key{}); errors.Is(err, item.ErrSpent) {
+			t.errors = append(t.errors, t.whySpent)
+		} else if t.turnedDown = err != nil; t.turnedDown {
+			return t.step()
+		} else {
+			return keys
+		}
+	}
 	for len(t.requests) == 0 && len(t.records) > 0 {
 		t.touch()
 	}
@@ -241,13 +254,21 @@ func (t *thread) Needed() (off, end int64) {
 
 // askMount has the view turn t's request into items, and asks for them all at once.
 func (t *thread) askMount() []item.Key {
+	keys, err := t.askView()
+	if t.turnedDown = err != nil; t.turnedDown {
+		return t.step()
+	}
+	return keys
+}
+
+func (t *thread) askView() ([]item.Key, error) {
 	k, q := t.kernel, t.request
 	k.keys, k.current = nil, t
 	ctx := context.WithValue(context.WithValue(t.Context(), view.CallKey{}, t), view.ThreadKey{}, uint32(-t.asker))
 	file, err := view.Resolve(ctx, k.top, q.file.Path)
 	require.NoError(t, err)
-	if t.turnedDown = file.ReadAt(ctx, zeros[:min(q.to*page, q.file.Size)-q.from*page], q.from*page) != nil; t.turnedDown {
-		return t.step()
+	if err := file.ReadAt(ctx, zeros[:min(q.to*page, q.file.Size)-q.from*page], q.from*page); err != nil {
+		return nil, err
 	}
 	start := func(key item.Key) int64 { off, _ := key.Range(); return off }
 	slices.SortFunc(k.keys, func(a, b item.Key) int { return cmp.Compare(start(a), start(b)) })
@@ -260,5 +281,5 @@ func (t *thread) askMount() []item.Key {
 			t.want(key, protocol.Demand)
 		}
 	}
-	return k.keys
+	return k.keys, nil
 }

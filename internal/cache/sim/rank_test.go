@@ -45,6 +45,10 @@ type rank struct {
 	more func() []item.Key
 	// turnedDown says that a guess has failed, which is no error.
 	turnedDown bool
+	// spent is a chunk or slice that has just failed for lack of fetches, as whySpent says. A thread's view has yet to be told.
+	spent       item.Key
+	whySpent    string
+	underKernel bool
 }
 
 // files returns new items of one size.
@@ -163,14 +167,21 @@ func (r *rank) end(failure string) {
 	default:
 		r.slowest = max(r.slowest, r.now-r.since)
 	}
-	if strings.Contains(failure, item.ErrCostlyGuess.Error()) {
+	switch key := r.keys[r.at]; {
+	case strings.Contains(failure, item.ErrCostlyGuess.Error()):
 		r.turnedDown, r.keys = true, r.keys[:r.at+1]
-	} else if failure != "" {
-		r.errors = append(r.errors, fmt.Sprintf("at %v, node %d, %v: %s", r.now, r.self, r.keys[r.at], failure))
+	case r.underKernel && key.Kind != item.KindPiece && strings.Contains(failure, item.ErrSpent.Error()):
+		r.spent, r.whySpent, r.keys = key, r.describe(failure), r.keys[:r.at+1]
+	case failure != "":
+		r.errors = append(r.errors, r.describe(failure))
 	}
 	r.at++
 	r.waiting = false
 	r.after(r.work, r.next)
+}
+
+func (r *rank) describe(failure string) string {
+	return fmt.Sprintf("at %v, node %d, %v: %s", r.now, r.self, r.keys[r.at], failure)
 }
 
 func (r *rank) want(key item.Key, need protocol.Need) {
