@@ -86,12 +86,26 @@ func (c *Call) join() {
 	if c.mayMerge() {
 		c.mount.mergeable[c.request()] = append(c.fellows(), c)
 	}
+	if c.Key.Kind == item.KindPiece && !c.mount.pagesWait {
+		c.mount.pagesWait = c.hasMissedFellow()
+	}
 }
 
-// expectsFellows reports whether c waits a moment for the rest of its request. A page fault comes alone.
+// hasMissedFellow reports whether another piece of c's chunk is at storage.
+func (c *Call) hasMissedFellow() bool {
+	for place := c.mount.out.Back(); place != nil; place = place.Prev() {
+		if other := place.Value.(*Call); other.Key.Kind == item.KindPiece && other.request() == c.request() {
+			return true
+		}
+	}
+	return false
+}
+
+// expectsFellows reports whether c waits a moment for the rest of its request. A page fault comes alone,
+// but the first piece of a short read is a page too.
 func (c *Call) expectsFellows() bool {
 	if _, length := c.Key.Range(); c.Key.Kind == item.KindPiece {
-		return length > int64(os.Getpagesize())
+		return length > int64(os.Getpagesize()) || c.mount.pagesWait
 	}
 	return c.PerRequest > 1 && !c.IsUrgent() && len(c.fellows()) < int(c.PerRequest)
 }
@@ -169,6 +183,9 @@ func (m *mount) admit(c *Call, now time.Time) []*Call {
 	together := []*Call{c}
 	if c.mayMerge() {
 		together = slices.Clone(c.fellows())
+	}
+	if c.Key.Kind == item.KindPiece && len(together) == 1 && !c.hasMissedFellow() {
+		m.pagesWait = false
 	}
 	m.calls.Begin(1, now)
 	m.spare.Begin(1, now)

@@ -75,6 +75,8 @@ type mount struct {
 	batch   batch
 	// mergeable has the calls that wait for each request.
 	mergeable map[request][]*Call
+	// pagesWait holds from when a piece has come too late to share a request, until one has had nothing to share it with.
+	pagesWait bool
 	// served is the kind of the latest demand to be admitted.
 	served kind
 

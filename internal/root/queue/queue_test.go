@@ -470,3 +470,16 @@ func TestThePiecesOfAChunkAreOneCall(t *testing.T) {
 	w.Add(short, w.now)
 	require.Equal(t, [][]*Call{{long, short}}, w.Advance(w.now.Add(mergeWait)).Start)
 }
+
+func TestAPageWaitsForOthersOnlyWhileTheyComeTogether(t *testing.T) {
+	w := worldOf(32, 32, roomy)
+	page := func(chunk, n int64) *Call {
+		return w.add(item.Demand, item.RangeOf("/f", chunk*item.ChunkSize+n*item.MinPiece, item.MinPiece))
+	}
+	require.Zero(t, w.waitFor(t, page(0, 0)))
+	require.Equal(t, mergeWait, w.waitFor(t, page(0, 1)))
+	together := []*Call{page(1, 0), page(1, 1), page(1, 2)}
+	require.Equal(t, [][]*Call{together}, w.Advance(w.now.Add(mergeWait)).Start)
+	require.Equal(t, mergeWait, w.waitFor(t, page(2, 0)))
+	require.Zero(t, w.waitFor(t, page(3, 0)), "as after a page fault")
+}
