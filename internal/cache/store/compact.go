@@ -61,8 +61,9 @@ func (s *Store) unloaded(a *account) (_ item.ID, ok bool) {
 
 // closeGaps compacts while the cache is fragmented, and waits for the loads that this takes.
 // A burst of copies would otherwise take the room that compaction needs, before the first load had ended.
+// It does not wait for frames, since a hold may end only once its item is kept.
 func (s *Store) closeGaps(ctx context.Context) {
-	for tries := 0; tries < mostCompactions && s.fragmented() && !s.DiskIsBusy(); tries++ {
+	for tries := 0; tries < mostCompactions && s.fragmented() && !s.DiskIsBusy() && s.hasTwoFrames(); tries++ {
 		s.mu.Lock()
 		id, needed := s.unloaded(s.emptiest())
 		s.mu.Unlock()

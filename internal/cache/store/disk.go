@@ -142,7 +142,10 @@ func (d *disk) warn(err error) {
 // Load brings an item into memory. It returns ErrAbsent if there is no sound
 // copy, and ErrStalled if ctx ends, or if the disk is too long about it or has been.
 func (s *Store) Load(ctx context.Context, id item.ID) error {
-	for !s.Check(id) {
+	for loads := 0; !s.Check(id); loads++ {
+		if loads >= 2 && !s.awaitTwoFrames(ctx) { // the halves of an item in two segments may be evicting each other
+			return ErrStalled
+		}
 		s.mu.Lock()
 		row, _ := s.live(id)
 		homes := s.homes(row)
@@ -170,6 +173,22 @@ func (s *Store) Load(ctx context.Context, id item.ID) error {
 		}
 	}
 	return nil
+}
+
+// awaitTwoFrames reports whether holds leave so many, within Patience.
+func (s *Store) awaitTwoFrames(ctx context.Context) bool {
+	for began := time.Now(); !s.hasTwoFrames(); time.Sleep(time.Millisecond) {
+		if time.Since(began) >= Patience || ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Store) hasTwoFrames() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tiers[inMemory].canSpare()
 }
 
 // load gives a segment a frame. It reads into a buffer, so that a stalled disk holds no frame.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -100,4 +101,37 @@ func TestMidsizeCopiesFillTheGapsThatOthersHaveLeft(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The root's holds end only once their items are kept, and they may leave one frame for all else.
+func TestNothingWaitsForEverForACopyInTwoSegmentsWhileOneFrameIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, memory, length = 32 << 20, 16 << 20, 600_000
+		f := newFixture(t, size, memory, &fakeDisk{bytes: make([]byte, size-memory)})
+		full := 0
+		for kept := true; kept; full++ {
+			f.Put(idOf(full), f.salt.Seal(nil, idOf(full), item.Answer{Body: make([]byte, length)}))
+			kept = f.Keep(t.Context(), idOf(full))
+		}
+		full--
+		for n := 0; n < full; n += 2 {
+			f.SetClass(idOf(n), Transit)
+		}
+		synctest.Wait()
+		f.mu.Lock()
+		frames := &f.tiers[inMemory]
+		for _, a := range frames.members[Transit][1:] {
+			f.hold(a, 1)
+		}
+		require.False(t, frames.canSpare())
+		f.mu.Unlock()
+		stalled := 0
+		for n := 1; n < full; n += 2 {
+			require.True(t, f.Keep(t.Context(), idOf(n)))
+			if errors.Is(f.Load(t.Context(), idOf(n)), ErrStalled) {
+				stalled++
+			}
+		}
+		require.Positive(t, stalled)
+	})
 }
