@@ -10,13 +10,11 @@ type Opening struct {
 	// how many of software the job's caches can keep beside those.
 	Held        bool
 	Input, Room int64
-	// Full says that the named input is more than the job's caches hold.
-	Full bool
 }
 
 // Answer encodes o.
 func (o Opening) Answer() Answer {
-	return Answer{Meta: wire.Writer(nil).Bool(o.Held).Uint(uint64(o.Input)).Uint(uint64(o.Room)).Bool(o.Full), Body: PackOrder(o.Earlier)}
+	return Answer{Meta: wire.Writer(nil).Bool(o.Held).Uint(uint64(o.Input)).Uint(uint64(o.Room)), Body: PackOrder(o.Earlier)}
 }
 
 // Opening decodes a, or returns its refusal.
@@ -25,5 +23,5 @@ func (a Answer) Opening() (Opening, error) {
 		return Opening{}, err
 	}
 	r := wire.NewReader(a.Meta)
-	return Opening{Earlier: UnpackOrder(a.Body), Held: r.Bool(), Input: int64(r.Uint()), Room: int64(r.Uint()), Full: r.Bool()}, r.Close()
+	return Opening{Earlier: UnpackOrder(a.Body), Held: r.Bool(), Input: int64(r.Uint()), Room: int64(r.Uint())}, r.Close()
 }

@@ -22,9 +22,6 @@ func awaitOpen(ctx context.Context, items *client.Client, hasServed bool) (_ *ho
 	if !hasServed {
 		opening, err = items.AwaitOpen(ctx)
 	}
-	if opening.Full {
-		items.NoteFull()
-	}
 	held, end := context.WithCancel(context.WithoutCancel(ctx))
 	h := &hold{Opening: opening, ctx: held}
 	if !opening.Held {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/status"
@@ -25,8 +24,6 @@ var roomsNote = note("rooms")
 type rooms struct {
 	mu   sync.Mutex
 	most topology.Rooms
-	// outgrown says that the named input is more than all of them hold.
-	outgrown atomic.Bool
 }
 
 // note takes in a survey. It returns the rooms so far, with usual for a node that has never answered.
@@ -49,15 +46,6 @@ func (r *Root) allCaches() int64 { return r.meanRoom.Load() * int64(len(r.Spec.N
 
 // keepable returns how much of storage the job's caches can keep.
 func (r *Root) keepable() int64 { return status.Keepable(r.meanRoom.Load(), len(r.Spec.Nodes)) }
-
-// noteInput has a job count as full from its start, if its input is plainly more than its caches hold. Chunks that are
-// taken whole before it fills would be evicted mostly unread, and their readers would be a fetch short.
-func (r *Root) noteInput(input extent) {
-	if input.bytes > r.allCaches() {
-		r.survey() // other caches may be larger
-		r.rooms.outgrown.Store(input.bytes > r.allCaches())
-	}
-}
 
 // survey asks the nodes what they have just read, and notes how much room they have.
 func (r *Root) survey() (latest map[int][]item.ID) {

@@ -28,7 +28,7 @@ func (r *Root) start(ctx context.Context) error {
 	if answer.Errno != 0 {
 		return r.open(func() item.Answer { return answer })
 	}
-	err = r.open(func() item.Answer { return item.Opening{Earlier: r.earlier(), Full: r.rooms.outgrown.Load()}.Answer() })
+	err = r.open(func() item.Answer { return item.Opening{Earlier: r.earlier()}.Answer() })
 	r.Lead()
 	return err
 }
@@ -66,7 +66,7 @@ func (r *Root) openEarly(p progress, all int64) {
 		return
 	}
 	_ = r.open(func() item.Answer { // fails only when the next root takes over
-		return item.Opening{Earlier: r.earlier(), Held: true, Input: p.bytes(), Room: r.softwareRoom(), Full: r.rooms.outgrown.Load()}.Answer()
+		return item.Opening{Earlier: r.earlier(), Held: true, Input: p.bytes(), Room: r.softwareRoom()}.Answer()
 	})
 	r.fetchSoftware()
 }
