@@ -29,6 +29,7 @@ func laggingHost(t *testing.T, lag time.Duration) (last *cluster, storage, disk 
 	treecache(t, plan...).ok(t)
 	spec, err := job.Load(file)
 	require.NoError(t, err)
+	require.True(t, spec.WritersStamp, "a host may not have mounted that storage yet")
 	spec.Instant = spec.Instant.Add(lag)
 	require.NoError(t, job.Save(file+"-late", spec))
 	for i, file := range []string{file, file, file + "-late"} {

@@ -147,6 +147,11 @@ func (f *jobFlags) takeInstant(spec *job.Spec, command []string, planner *storag
 	planner.PinForRenewal(spec.InPlace)
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	spec.RoundTrip, spec.ChecksWays = planner.RoundTrip(), planner.ChecksWays()
+	mounts, err := storage.ReadMounts() // with those that the pins have had mounted
+	if err != nil {
+		return err
+	}
+	spec.WritersStamp = mounts.WritersStamp()
 	if flawed, ok := planner.FlawedMounts(); ok {
 		if err := cmp.Or(checkServed(spec, flawed, spec.ManyMachines()), f.checkProvable(spec, command, flawed)); err != nil {
 			return err

@@ -27,6 +27,8 @@ type Spec struct {
 	File string
 	// Skew bounds the difference between any two clocks that matter.
 	Skew time.Duration
+	// WritersStamp says that on some storage of the view, each machine stamps what it writes by its own clock.
+	WritersStamp bool
 	// RoundTrip is how long storage took to answer as the job was planned, or 0 if that is not known.
 	RoundTrip time.Duration
 	// ChecksWays says that some of that storage goes by paths, so that its answers wait for looks at the directories above them.

@@ -159,7 +159,11 @@ func (n *Node) keepCache(ctx context.Context) {
 
 // open lets ranks in: by the prefix and, if anything is served in place, by binds that it keeps until ctx ends.
 func (n *Node) open(ctx context.Context) {
-	if err := storage.AwaitOwnStamps(ctx, n.Spec.Instant); err != nil || len(n.Spec.InPlace) == 0 {
+	var err error
+	if n.Spec.WritersStamp {
+		err = storage.AwaitOwnStamps(ctx, n.Spec.Instant)
+	}
+	if err != nil || len(n.Spec.InPlace) == 0 {
 		n.announce(err)
 		return
 	}

@@ -8,7 +8,7 @@ Case: `lagging-host-writes-pass-for-old`. Status: fixed.
 
 **Cause.** Its stamp was earlier than the job's instant.
 
-**Fix.** With such storage mounted, a node admits no rank until its own clock has reached the instant. If that would take over 20 s, it does not start. A healthy host pays nothing, since the launch has waited for the instant already.
+**Fix.** With such storage in the view, a node admits no rank until its own clock has reached the instant. If that would take over 20 s, it does not start. A healthy host pays nothing, since the launch has waited for the instant already.
 
 **Not built.** To gather all hosts' clocks and widen the skew. A host's answer is late by its way through the tree, so a busy launch would look like a slow clock, and the job would have to be planned again.
 

@@ -157,3 +157,17 @@ func TestADeadAgentLeavesOnlyABadState(t *testing.T) {
 	agent.Failed(errors.New("EIO"))
 	leaves(control.State{Seq: 3, HadRanks: true, Failure: "EIO"}.Lines(mark))
 }
+
+func TestAnEarlierErrorsRulingEndsNoJobForARunThatMayYetFail(t *testing.T) {
+	agent, l := open(t)
+	alone, inRun := []job.RunID{control.LaunchersRun}, []job.RunID{"RUN", control.LaunchersRun}
+	assert.False(t, agent.noneWillFail(alone))
+	l.order(t, control.Orders{Seq: 1, Rulings: map[job.RunID]control.Ruling{control.LaunchersRun: {}}})
+	assert.True(t, agent.noneWillFail(alone))
+	assert.False(t, agent.noneWillFail(inRun))
+	require.NoError(t, l.Close())
+	<-agent.Alone.Done()
+	assert.False(t, agent.noneWillFail(inRun), "it has only lost touch")
+	agent.End(control.AfterRanks)
+	assert.True(t, agent.noneWillFail(inRun))
+}

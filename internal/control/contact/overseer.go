@@ -118,7 +118,7 @@ func (c *Contact) Blame(of job.Runs, why error) (isReported func(time.Duration) 
 			reported = failing || len(here) > 0 || attended && o.Awaited.Has(c.Place) || c.Stopped.Err() != nil
 			return reported || closed
 		})
-		if !reported {
+		if !reported && c.noneWillFail(others) {
 			c.endBatchJob(oneLine(why))
 		}
 		return reported
@@ -143,14 +143,18 @@ func (c *Contact) tell(of job.Runs, why string) {
 	}
 }
 
-// endBatchJob ends it, if there is one and its launcher has left, or has said that it has no command to fail.
+// noneWillFail reports whether the launcher has left, or has said that none of the runs will fail. Its silence says neither.
+func (c *Contact) noneWillFail(ids []job.RunID) bool {
+	_, closed := c.rulingOn(ids...)
+	return c.dismissed.Load() || closed && c.IsAttended()
+}
+
+// endBatchJob ends it, if there is one.
 //
 // No command can fail for the errors of a plain step after `start`, or of ranks that have outlived their launcher, and the script
 // need never look at their status. So the agent then ends the job, as a site installation would.
 func (c *Contact) endBatchJob(reason string) {
-	_, o, _ := c.now()
-	ruling, known := o.Rulings[control.LaunchersRun]
-	if c.Batch != nil && (c.dismissed.Load() || known && !ruling.Failing) {
+	if c.Batch != nil {
 		c.ending.Do(func() {
 			c.dismissed.Store(true) // it ends with the job, so no state need be left for it
 			c.Batch.End(reason, func(rpc.Ending) {})
