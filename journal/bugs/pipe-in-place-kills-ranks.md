@@ -16,7 +16,7 @@ That mount is read-only before it is attached, so that nothing which empties the
 | Give ranks the mount's own pipe again | A write to a process outside is lost with no error. |
 | Lead through `/proc/PID/root` of a process outside | Not built. Linux denies that to a process in a user namespace below. |
 
-**Cost.** One more mount on each node for each directory in place, and one more walk to it.
+**Cost.** One more mount on each node for each directory in place, and one more walk to it. A rank's `find` over the node's own directory, which already walks the prefix, also walks those directories on storage.
 
 **What is left.** [A site installation has no such namespace](pipe-in-place-refused-at-site.md).
 

@@ -18,6 +18,9 @@ No lock is granted wrongly, since every exclusive one is refused.
 | Release locks at FUSE's flush | Not built. It is a request at each `close` of every file, and does not tell when an open file's last descriptor goes. |
 | Read the call from `/proc` at each lock | Built first. SQLite's query of one row took 433 and 553 µs, against 116 and 293 with no table, at a load of 240 on 32 cores. The mount now remembers the descriptor, and only checks it: 124 and 133 µs, against 121 and 88. |
 
+**Cost.** A tester found 8 processes on 8 databases 44% slower. The remembered descriptors were in 256 slots by hash, so two processes could take turns to evict each other. They are now the latest 1,024.
+For 32,000 queries by 8 processes, at a load of about 400, the launch took 4.2 CPU seconds with no table, 4.9 with the slots (once 6.5), and 4.7 now. Those are medians of 9, 4 and 5 runs, so the gain is within their noise.
+
 **What is left.** [A close can pass unseen](lock-follows-its-descriptor.md).
 
 **Tests.** `TestAReadersLockShowsAsOnStorageUntilItIsReleased` and `TestLocksThatAreNeverReleasedAreSweptAway`. The two checks that had been weakened are as they were: `locks` in `e2e/posix_checks_test.go`, and `TestWhatARankHoldsOutlivesItsMountProcess`.

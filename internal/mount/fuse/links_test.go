@@ -132,3 +132,10 @@ func TestALinkInPlaceStaysInTheCacheForACallThatASymlinkLedToThePrefix(t *testin
 		assert.Equal(t, want, string(target), asked)
 	}
 }
+
+func TestALinkForAHiddenCallClimbsJustToTheTop(t *testing.T) {
+	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/raw/f", Shared: true}}
+	for dir, want := range map[string]string{"/": "raw/f", "/a": "../raw/f", "/a/b": "../../raw/f"} {
+		assert.Equal(t, want, byEitherWay(dir, link).Entry().Target)
+	}
+}

@@ -64,13 +64,13 @@ func (fs *fileSystem) callersLock(in *fuse.LkIn) sharedLock {
 	if fs.callers != 0 {
 		return l
 	}
-	recent := &fs.locks.recent[(l.owner+l.file)%uint64(len(fs.locks.recent))]
-	if last := recent.Load(); last != nil && last.file == l.file && last.owner == l.owner && last.by.Process == l.by.Process && last.by.IsOn(fs.inodes.get(l.file).Number()) {
-		l.holder = last.holder
+	key := ownedFile{l.owner, l.file}
+	if last, ok := fs.locks.recent.Get(key); ok && last.by.Process == l.by.Process && last.by.IsOn(fs.inodes.get(l.file).Number()) {
+		l.holder = last
 		return l
 	}
 	l.by, l.ofOpenFile = caller.Locking(l.by.Process)
-	recent.Store(new(l))
+	fs.locks.recent.Add(key, l.holder)
 	return l
 }
 

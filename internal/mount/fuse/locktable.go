@@ -3,8 +3,9 @@ package fuse
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"unsafe"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrel.example/treecache/internal/sys/procfs"
 )
@@ -40,7 +41,7 @@ type keptLock struct {
 // To hear of a close would cost a request at each one, of every file. So a lock stays here until /proc shows that its descriptor is closed.
 type lockTable struct {
 	// recent spares a look at each call of a program that locks a file again and again, as SQLite does.
-	recent [256]atomic.Pointer[sharedLock]
+	recent *lru.Cache[ownedFile, holder]
 
 	mu     sync.Mutex // guards the fields below
 	byFile map[uint64][]*keptLock
@@ -49,11 +50,14 @@ type lockTable struct {
 	count, swept int
 }
 
+type ownedFile struct{ owner, file uint64 }
+
 // leastSweep is how many locks are worth a sweep.
 const leastSweep = 1024
 
 func newLockTable(st *state) *lockTable {
 	t := &lockTable{byFile: map[uint64][]*keptLock{}, cells: slab{state: st, kind: lockCells}}
+	t.recent, _ = lru.New[ownedFile, holder](leastSweep) // fails only for a size below 1
 	for _, c := range t.cells.inherit() {
 		t.index(*(*sharedLock)(unsafe.Pointer(&c.body()[0])), c)
 	}
