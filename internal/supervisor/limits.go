@@ -74,11 +74,11 @@ func (l Load) threads() (all, later int) {
 	return launcherAndSupervisor + min(cores, l.Nodes) + l.Nodes*processes*few + l.Ranks + later, later
 }
 
-// holdsThreads reports whether the node makes its threads before ranks start, since nothing stops them short of a tight limit. A control
-// group has no soft limit, and that of a rank in a user namespace leaves out the threads outside. Each of several nodes would hold a root's.
+// holdsThreads reports whether the node makes its threads before ranks start, since a control group has no soft limit
+// that would stop those short of a tight one. Each of several nodes would hold a root's.
 func (l Load) holdsThreads() bool {
 	groups, _ := job.GroupThreads(os.DirFS("/"))
-	return l.Nodes == 1 && (groups < job.AmpleThreads || l.InPlace && os.Getuid() != 0 && !job.HasAmpleThreads())
+	return l.Nodes == 1 && groups < job.AmpleThreads
 }
 
 // spareThreads are what each process that holds threads has for calls that block, besides those to storage.

@@ -16,7 +16,7 @@ So the rank is refused a thread, and treecache says at the end that `pids.max` w
 
 This was [dropped once before](stress-thread-limit-crash.md), for what it cost small jobs that share a limit of 4,096. Those hold nothing now, and under a low limit the calls to storage go down to 16, and not 64.
 
-**Cost.** With 4 cores and a limit of 260, a node holds about 110 threads from its start. It used to grow from 45 to about as many, so a job that hardly used the cache had 65 more for its ranks.
+**Cost.** With 4 cores and a limit of 260, a node holds about 110 threads from its start. It used to grow from 45 to about as many, so a job that hardly used the cache had 65 more for its ranks. On 32 cores and under 1,024 it holds 280, so fewer jobs fit in one such group.
 
 **Left.** The number is an estimate: nothing bounds the threads that wait for a second file system, or for `/proc`. A process that replaces another holds none, and nor do several nodes on one machine.
 
