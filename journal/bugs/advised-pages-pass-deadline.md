@@ -1,5 +1,5 @@
 # While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages
-Case: `advised-pages-pass-deadline`. Group: `deadline`. Status: fixed.
+Case: `advised-pages-pass-deadline`. Group: `deadline`. Status: open, on a starved machine only.
 
 **Found by** the author of the fix for larger records.
 
@@ -11,4 +11,4 @@ Case: `advised-pages-pass-deadline`. Group: `deadline`. Status: fixed.
 
 That alone gave 30 to 42 s on a crowded machine. The 12,288 that had found room failed together, and each searched the history three times and inspected its caller. One that has proved to be ahead now does neither.
 
-**Test.** `TestWithNoRoomOnlyAThreadsLastTwoPagesAreAwaited`, and its script, which now takes 26 or 27 s.
+**Test.** `TestWithNoRoomOnlyAThreadsLastTwoPagesAreAwaited`, and its script. That passed 9 runs of 11, on 32 cores with a load of 250 to 700. The others took 31 and 32 s, as [any call can there](starved-node-passes-deadline.md). It has not been run on a quiet machine.

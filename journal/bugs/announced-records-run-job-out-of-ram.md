@@ -18,6 +18,8 @@ Beyond that, read-ahead is refused, and the kernel asks again for the pages that
 
 **Tried and wrong.** With that alone, 30,000 single pages still took 278 MiB: the reader handed thousands of requests to workers before the first had entered the room. It now hands on only as many as fit, and they take 50 MiB.
 
+A tester then showed that a full room also refused the read-ahead of 96 ranks that read in order, in a job of 256 MiB. A page at a time, they lost their chunks and ran out of fetches. So each thread may have four reads ahead beyond the room.
+
 **Cost.** A job of 1 GiB fetches about 420 announced records at a time, and one of 16 GiB about 6,700, where both fetched 12,288. The rest are read when they are needed, a page at a time.
 
 **Tests.** `TestWaitingReadsTakeAShareOfTheJobsRAM` and `TestWithNoRoomOnlyAThreadsLastTwoPagesAreAwaited`. Only the case with single pages shows the reader's bound.

@@ -20,3 +20,4 @@ The last only puts the end off, and its cost to streams was not measured, so it 
 
 **A second attempt.** At 45 MB of heap, the index had 16 MB and the stamps 14. The stamps are now bounded by number, at one for each 512 bytes of the arena (`TestTinyItemsTakeOnlySoManyStamps`). In a job of under 5 GiB, the cache process collects garbage at 20 to 80%.
 The index and the ledger still grow, by an estimated 250 bytes a sample. They count every item's fetches, which the promise needs. To put the index in a mapped file would leave the ledger, which is in RAM, so it was not built.
+The script passed in its one full run, with a cache process of 42 MB after 69 s and 86 MB after 487 s. So the end is put off, and not removed.

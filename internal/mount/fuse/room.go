@@ -20,15 +20,21 @@ import (
 // that is needed. At its own limit it would hold reads back, where they have no deadline, with all the ranks that need their pages.
 type room struct {
 	roomSize
-	used atomic.Int64
+	// used counts bytes, and reads their owners.
+	used, reads atomic.Int64
 
-	mu sync.Mutex // guards pages
+	mu sync.Mutex // guards the rest
+	// streams counts each thread's longer reads that have been let in though they found no room.
+	streams map[procfs.Thread]int
 	// pages holds each thread's latest reads of one page, in order.
 	pages map[procfs.Thread][]*visit
 }
 
-// A roomSize is the RAM that all reads may take, and the least that one counts for, so that their number stays below the kernel's limit.
-type roomSize struct{ bytes, leastShare int64 }
+// A roomSize is the RAM that all reads may take, and how many they may be, which is below the kernel's limit.
+type roomSize struct{ bytes, mostReads int64 }
+
+// perStream is more than the kernel reads ahead at once for a thread that reads in order. A page at a time, it would fall so far behind that a full job lost its chunks.
+const perStream = 4
 
 var nodesRoom = sync.OnceValue(func() roomSize {
 	usersLimit := int64(maxBackground)
@@ -39,20 +45,17 @@ var nodesRoom = sync.OnceValue(func() roomSize {
 })
 
 func roomFor(ram, kernelsLimit int64) roomSize {
-	bytes := ram / 8
-	return roomSize{bytes, bytes / max(kernelsLimit*3/4, 1)}
+	return roomSize{ram / 8, kernelsLimit * 3 / 4}
 }
 
 // besideReply is the most that a waiting read takes for its goroutines, and for a snapshot's frame as it is stored and decoded.
 const besideReply = 300 << 10
 
 // share returns what a read of some length counts for.
-func (r roomSize) share(length int) int64 {
-	return max(int64(replySize(length))+besideReply, r.leastShare)
-}
+func share(length int) int64 { return int64(replySize(length)) + besideReply }
 
 // fewestReads returns how many of the kernel's own reads are sure to fit.
-func (r roomSize) fewestReads() int64 { return r.bytes / r.share(view.KernelRead) }
+func (r roomSize) fewestReads() int64 { return min(r.bytes/share(view.KernelRead), r.mostReads) }
 
 // A visit is a read's stay in the room.
 type visit struct {
@@ -60,6 +63,8 @@ type visit struct {
 	ctx   context.Context
 	id    uint64
 	share int64
+	// stream is set for a read that is counted in streams.
+	stream procfs.Thread
 	// thread is set for a read of one page, and ahead is cancelled once that has proved to be ahead of need.
 	thread   procfs.Thread
 	ahead    context.Context
@@ -72,9 +77,14 @@ func (v *visit) provedAhead() bool { return v.ahead != nil && v.ahead.Err() != n
 
 // enter begins the visit of the read with an ID. It must leave even if it is refused.
 func (r *room) enter(w *deadline.Wait, id uint64) *visit {
-	v := &visit{ctx: w, id: id, share: r.share(int(w.End - w.Off))}
-	full := r.used.Add(v.share) > r.bytes
-	if w.IsReadAhead() && full {
+	v := &visit{ctx: w, id: id, share: share(int(w.End - w.Off))}
+	tooMany := r.reads.Add(1) > r.mostReads
+	full := r.used.Add(v.share) > r.bytes || tooMany
+	switch {
+	case !w.IsReadAhead() || !full:
+	case !tooMany && r.admitStream(w.Caller):
+		v.stream = w.Caller
+	default:
 		v.ctx = nil
 	}
 	if w.IsReadAhead() || w.Direct || w.Caller == 0 {
@@ -97,8 +107,29 @@ func (r *room) enter(w *deadline.Wait, id uint64) *visit {
 	return v
 }
 
+func (r *room) admitStream(c procfs.Thread) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c == 0 || r.streams[c] >= perStream {
+		return false
+	}
+	if r.streams == nil {
+		r.streams = map[procfs.Thread]int{}
+	}
+	r.streams[c]++
+	return true
+}
+
 func (r *room) leave(v *visit) {
 	r.used.Add(-v.share)
+	r.reads.Add(-1)
+	if v.stream != 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.streams[v.stream]--; r.streams[v.stream] == 0 {
+			delete(r.streams, v.stream)
+		}
+	}
 	if v.thread == 0 {
 		return
 	}

@@ -40,9 +40,11 @@ func TestWaitingReadsTakeAShareOfTheJobsRAM(t *testing.T) {
 		const ram, size = 256 << 20, 128 << 10
 		tm.fs.room.roomSize = roomFor(ram, maxBackground)
 		served := tm.announce(1000, size, oneThread)
-		assert.Len(t, served, ram/8/(replySize(size)+besideReply))
+		assert.Len(t, served, int(ram/8/share(size))+perStream)
 		assert.Zero(t, tm.fs.Counters.errors.Load())
+		assert.Len(t, tm.announce(1000, size, func(i int) uint32 { return noThread + uint32(i/2) }), 1000, "threads that read in order")
 		assert.Zero(t, tm.fs.room.used.Load())
+		assert.Empty(t, tm.fs.room.streams)
 	})
 }
 

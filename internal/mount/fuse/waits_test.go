@@ -164,7 +164,7 @@ func TestAWalkThatQueuedBehindAFailureKeepsItsDeadlineFurtherDown(t *testing.T) 
 
 func TestReadsAheadAreRefusedBeforeTheKernelWouldQueueThem(t *testing.T) {
 	withTimer(t, nil, func(t *testing.T, tm *timer) {
-		tm.fs.room.used.Store(tm.fs.room.bytes)
+		tm.fs.room.reads.Store(tm.fs.room.mostReads)
 		assert.Zero(t, tm.read(0, 1<<17, time.Second))
 		assert.Equal(t, time.Second, tm.read(0, 4096, time.Second), "the page that is needed")
 		assert.Zero(t, tm.fs.Counters.errors.Load())
