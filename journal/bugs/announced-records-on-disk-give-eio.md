@@ -10,7 +10,7 @@ Case: `announced-records-on-disk-give-eio`. Status: fixed.
 - Shows: 2.0 GiB of input, in a cache of 3.9 GiB, has been read once. Batches of 4,000 records of 8 KiB (32 MB) are announced and read. Got: storage served 3.9 GiB, then `EIO`, blaming storage. 2 of 2 runs, and 2 earlier ones with small changes. The control passed 2 of 2.
 - Cause: `Store.load` (cache/store/disk.go) reads 1 MiB for each record, into an arena of 32 frames. Frames are evicted before their readers run. A load that queues for `Patience` counts as stalled, so the root fetches the chunk again, until no fetch is left. Inferred.
 
-**Fix.** A load waits while the disk completes any work, for up to 10 s. Only a disk that has done nothing for 2 s is stalled. [The design](../age-spends-no-fetch.md) has the costs.
+**Fix.** A load waits while the disk moves 16 MiB a second, for up to 10 s. [The design](../age-spends-no-fetch.md) has the costs.
 Each record still costs a read of 1 MiB from the disk, so such batches are no faster than before.
 
 **Test.** `TestLoadsThatQueueForAWorkingDiskAreNotTakenForAStall`.

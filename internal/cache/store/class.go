@@ -35,7 +35,9 @@ const (
 // Keep makes a copy Last, and reports whether it could. It waits while the disk is far behind.
 func (s *Store) Keep(ctx context.Context, id item.ID) bool {
 	kept := s.SetClass(id, Last)
-	s.Settle(ctx)
+	working, stop := s.disk.progress.whileItKeepsUp(ctx)
+	defer stop()
+	s.Settle(working)
 	s.closeGaps(ctx)
 	return kept || s.SetClass(id, Last) // the room may be on disk, and of no use until an older copy has moved there
 }

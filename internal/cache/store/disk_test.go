@@ -507,6 +507,7 @@ func TestLoadsThatQueueForAWorkingDiskAreNotTakenForAStall(t *testing.T) {
 		require.Equal(t, 40, f.keep(0, 40))
 		f.put(Transit, 1000, 1100)
 		synctest.Wait()
+		f.disk.progress.sectors = sectorsAt(2 * leastRate) // most of it for others
 		d.latency, d.turn = Patience/10, make(chan struct{}, 1)
 		var loads sync.WaitGroup
 		began := time.Now()
@@ -522,7 +523,7 @@ func TestCopiesWaitForADiskThatWritesTheJobsFilesButNotForEver(t *testing.T) {
 	for name, lasts := range map[string]time.Duration{"a checkpoint": 3 * Patience, "no end": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
-				f.disk.progress.sectors = func() int64 { return time.Now().Unix() }
+				f.disk.progress.sectors = sectorsAt(2 * leastRate)
 				d.Stall()
 				resume, began := sync.OnceFunc(func() { close(*d.stall.Swap(nil)) }), time.Now()
 				defer resume()
@@ -546,4 +547,23 @@ func TestADevicesSectorsAreCounted(t *testing.T) {
 	_, err := file.Write(bodyOf(1))
 	require.NoError(t, errors.Join(err, file.Sync()))
 	require.Greater(t, sectors(), before)
+}
+
+// sectorsAt returns the counter of a device that moves so many bytes a second.
+func sectorsAt(rate int64) func() int64 {
+	began := time.Now()
+	return func() int64 { return int64(time.Since(began).Seconds() * float64(rate) / 512) }
+}
+
+func TestADiskThatCrawlsIsWaitedForNoLongerThanOneThatHasStalled(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		require.Equal(t, 40, f.keep(0, 40))
+		f.put(Transit, 1000, 1100)
+		synctest.Wait()
+		f.disk.progress.sectors, d.latency = sectorsAt(1<<20), 3*Patience
+		began := time.Now()
+		require.ErrorIs(t, f.Load(t.Context(), idOf(0)), ErrStalled)
+		require.Equal(t, Patience, time.Since(began))
+		time.Sleep(longestWait)
+	})
 }

@@ -47,6 +47,7 @@ func Open(local job.Local, memory *os.File) (*Store, error) {
 	s.noteLoss = sync.OnceFunc(func() { close(s.lossy) })
 	s.freed.L = &s.mu
 	s.disk.init(local.Disk)
+	s.disk.progress.sooner = max(longestWait-local.Spec.Patience()*2/5, 0)
 	for l := range media {
 		s.tiers[l] = tier{medium: l, owners: make([]*account, s.places[l])}
 	}
