@@ -16,7 +16,7 @@ Work is given up after an error, a lost peer or no progress, or for a rank whose
 | the root, for its own read (`cache/flow.go`) | 4 MiB a second from storage, or two fifths of what the last rival had | when a rank has waited 10 s, or the read has been stuck for 25 s |
 | the root, for a reader's read (`root/delegate.go`) | any chunk from that reader, in 4.7 s if a rank waits and else in 14 s. Slow storage lengthens that | when a rank has waited 9 s |
 | the root, for a reader's copies | not judged, since they wait for other nodes. The reader's own limit for replicas ends the wait | the same |
-| a node, for its disk (`store/progress.go`) | any call of its own that ends, or any sector that the device moves, in 2 s | after 10 s |
+| a node, for its disk (`store/progress.go`) | 16 MiB a second, of its own calls or of all that the device moves, over 2 s | after 10 s, or less with a shorter deadline |
 
 Which readers get chunks is now a separate matter (`root/roster.go`), since passing one over costs no fetch:
 
@@ -31,7 +31,9 @@ Which readers get chunks is now a separate matter (`root/roster.go`), since pass
 | Excuse the root's read until twice as many bytes have come as it had under way. | 5 to 8 hedges in `full-link-fetches-twice`, as before. A full link does not serve reads in order: with 15 under way, one was passed by 90. |
 | Take any demand for a rank's. | A preload demands its chunks, so the rule for ranks fired during the hold. |
 | Give up on a reader that has been in the late minority for 25 s. | 120 second fetches where all mounts were equally slow, though the mistake above had a part in that. Runs of 16 chunks leave some readers a long queue by chance. |
-| Pass over a late reader unless most readers are late (1553763d, the only one of these that was committed). | A node on a crawling link is also a replica, and made three healthy readers late. So it kept getting chunks, and a call took 22 s. |
+| Pass over a late reader unless most readers are late (1553763d). | A node on a crawling link is also a replica, and made three healthy readers late. So it kept getting chunks, and a call took 22 s. |
+| Take any sector that a disk moves for progress (641cca82). | [A disk that crawls failed reads, and stalled the whole job](bugs/crawling-disk-fails-reads.md). |
+| After a reader's error, have all chunks wait for the root's look at that file (1553763d). | [One bad file stopped all readers](bugs/bad-file-stops-all-readers.md). |
 | Drain the window of reads, as the tester suggested. | Not built. The window had not grown, and a drain idles far storage. |
 
 ## What it costs

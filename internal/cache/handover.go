@@ -64,6 +64,19 @@ func (n *node) askToBeAvoided() {
 	}
 }
 
+// shun avoids a node that has asked for that. It does not wait.
+func (n *node) shun(peer topology.Node) {
+	shun := func() { n.do(func() { n.core.Health.Shun(peer) }) }
+	if n.spec.Readers < 2 || !n.ledger.Leading() {
+		shun()
+		return
+	}
+	go func() {
+		n.root().Relieve(int(peer))
+		shun()
+	}()
+}
+
 // peers returns the nodes that this one has links with.
 func (n *node) peers() (peers []topology.Node) {
 	n.do(func() { peers = slices.AppendSeq(slices.Collect(maps.Keys(n.accepted)), maps.Keys(n.dialled)) })

@@ -257,7 +257,7 @@ func (n *node) serve(p *mesh.Peer) {
 			return offerRate(n.faster, p.Node, m.Body)
 		case protocol.OpSlow:
 			n.mesh.Ignore(p.Node, health.ShunFor.Duration())
-			n.do(func() { n.core.Health.Shun(p.Node) })
+			n.shun(p.Node)
 		case protocol.OpLedger:
 			n.ledger.Receive(p.Node, m.Body)
 		case protocol.OpView:

@@ -74,7 +74,7 @@ func (r *Root) GrantHedge(ctx context.Context, key item.Key, waited time.Duratio
 	return true, r.requestGrant(f)
 }
 
-var errOneAttempt = errors.New("a hedge has one attempt")
+var errOneAttempt = errors.New("it has only one attempt")
 
 // Hedge makes the call to storage that the root is stuck on. It returns any content.
 func (r *Root) Hedge(ctx context.Context, key item.Key, granted bool) (_ *LateRead, took time.Duration, err error) {

@@ -24,6 +24,9 @@ type standing struct {
 	// rest is how long its latest rest is, and restEnds when that is over.
 	rest     time.Duration
 	restEnds time.Time
+	// chunks counts those that it is reading or placing. It gets none before reliefEnds.
+	chunks     int
+	reliefEnds time.Time
 	// reported says that the log has told of a rest.
 	reported bool
 }
@@ -49,7 +52,25 @@ func (ro *roster) lags(node, readers int) bool {
 func (ro *roster) rests(node int, now time.Time) bool {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	return now.Before(ro.of(node).restEnds)
+	return now.Before(ro.of(node).restEnds) || now.Before(ro.of(node).reliefEnds)
+}
+
+func (ro *roster) relieve(node int, until time.Time) {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	ro.of(node).reliefEnds = until
+}
+
+func (ro *roster) addChunks(node, step int) {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	ro.of(node).chunks += step
+}
+
+func (ro *roster) hasChunks(node int) bool {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	return ro.of(node).chunks > 0
 }
 
 // addLate counts a late reply in or out.
