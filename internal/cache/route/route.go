@@ -114,6 +114,9 @@ func New(c Config) *Router {
 
 // Want answers a request, now or when its flight ends.
 func (r *Router) Want(from topology.Node, w protocol.Want) {
+	if w.Optional && r.isBottleneck(w.Key) {
+		return
+	}
 	id, a, at := r.Topology.ID(w.Key), asker{from, w.Need, w.Searched, w.Direct, w.Readers}, -1
 	if w.Key.Kind == item.KindChunk {
 		r.loads[from] = w.Load

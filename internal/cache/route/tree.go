@@ -177,8 +177,8 @@ func (r *Router) sources(s *tree) []topology.Node {
 // the root's link would carry a sample from each of thousands of nodes.
 func (r *Router) sendHedge(f *flight) {
 	s, now := f.tree, r.Health.Now()
-	busy := s.deliveredAt > 0 && now < s.deliveredAt+health.Doubt && now < f.doubtAt+2*health.Doubt // and so worth waiting for
-	if busy || now < s.hedgeAt {
+	busy := s.deliveredAt > 0 && now < s.deliveredAt+health.Doubt
+	if busy && now < f.doubtAt+2*health.Doubt || now < s.hedgeAt {
 		return
 	}
 	s.hedgeAt, f.doubtAt = now+health.Doubt, now+health.Doubt
@@ -186,8 +186,19 @@ func (r *Router) sendHedge(f *flight) {
 		f.hedge = other
 		r.hedges.spend(weight(f.key))
 		r.Health.Expect(f.hedge)
-		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: f.searched, Direct: true, Detour: r.isDetour(s, other)}.Encode())
+		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: f.searched, Direct: true, Optional: busy, Detour: r.isDetour(s, other)}.Encode())
 	}
+}
+
+// isBottleneck reports whether this is the root, and a chunk is late only because all heads wait for its link alike.
+// To send it twice would make every other later, and its head would be blamed for losing the race.
+func (r *Router) isBottleneck(key item.Key) bool {
+	if !r.lead.Leading || key.Kind != item.KindChunk {
+		return false
+	}
+	forHead := r.Network.BacklogTo(r.Topology.Head(r.Topology.TreeOf(key)))
+	forOthers := r.Network.Backlog() - forHead
+	return forOthers > relayMargin && 2*forHead*(len(r.trees)-1) < 3*forOthers // a head that is far behind the rest may crawl
 }
 
 // noteRace is told who has delivered f's item.

@@ -53,12 +53,26 @@ func TestACrowdOfScatteredReadsIsServedSoonerBySlices(t *testing.T) {
 
 func TestAColdCrowdOfScatteredReadsGetsNoErrorIfTheRootsLinkIsEnough(t *testing.T) {
 	t.Parallel()
-	const nodes, ranks, chunks = 600, 16, 1900 // the link needs 20 s, and a call may take 25
-	w := start(t, setup{nodes: nodes, linkRate: slowLink, oneLog: true})
-	w.readPages(item.KindSlice, w.files("input", chunks, item.ChunkSize), ranks, 2, nil)
+	for _, c := range []struct{ nodes, ranks, chunks int }{{600, 16, 1900}, {1024, 8, 2000}} { // the link needs 20 s and 21, and a call may take 25
+		t.Run(fmt.Sprint(c.nodes), func(t *testing.T) {
+			t.Parallel()
+			w := start(t, setup{nodes: c.nodes, linkRate: slowLink, oneLog: true})
+			w.readPages(item.KindSlice, w.files("input", c.chunks, item.ChunkSize), c.ranks, 2, nil)
+			t.Log(w.finish(), w.slowest, w.leader.given/MiB)
+			require.Empty(t, w.errors)
+			require.Zero(t, w.refetches())
+			require.Less(t, w.leader.given, int64(c.chunks)*MiB*102/100, "the root's link carries each chunk once")
+		})
+	}
+}
+
+func TestAColdCrowdGoesRoundAHeadWhoseLinkCrawls(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 200, linkRate: slowLink, oneLog: true})
+	w.busiest().linkRate = 1e6
+	w.readPages(item.KindChunk, w.files("input", 1200, item.ChunkSize), 8, 2, w.busiest())
 	t.Log(w.finish(), w.slowest)
 	require.Empty(t, w.errors)
-	require.Zero(t, w.refetches())
 }
 
 func TestSlicesOutliveALostNode(t *testing.T) {
