@@ -73,7 +73,7 @@ func (r *Router) advance(f *flight) {
 		r.Cache.Load(f.id, r.after(f))
 	case f.key.Kind == item.KindSlice:
 		r.advanceSlice(f)
-	case r.lead.Leading && !f.searched && f.need != protocol.Idle && r.Cache.Evicted(f.id):
+	case r.lead.Leading && !f.searched && f.need != protocol.Idle && (r.Cache.Evicted(f.id) || r.isInherited(f)):
 		r.askReplicas(f, true) // within the same window and budget as other nodes
 	case r.lead.Leading: // Storage searches the job itself, if the item was ever fetched
 		r.release(f)
@@ -90,6 +90,11 @@ func (r *Router) advance(f *flight) {
 	default:
 		r.enqueue(f)
 	}
+}
+
+// isInherited reports whether the root's own ranks want a chunk that another node has fetched.
+func (r *Router) isInherited(f *flight) bool {
+	return f.key.Kind == item.KindChunk && f.stage != atStorage && !r.fetching[f.id] && f.isForMountProcess() && r.Storage.HasFetched(f.id)
 }
 
 // after returns what follows a look for f's item.

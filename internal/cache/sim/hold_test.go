@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,4 +152,29 @@ func TestWhatWaitedForANewRootDoesNotCrossItsLink(t *testing.T) {
 	require.Empty(t, w.errors)
 	require.Less(t, w.leader.taken, int64(chunks*MiB/5))
 	require.Less(t, w.slowest, 8*time.Second)
+}
+
+// Each node's link needs 11 s for what it lacks of the input, and most of its reads begin at once.
+func TestANewRootGetsItsOwnRanksChunksOnce(t *testing.T) {
+	t.Parallel()
+	const chunks, readers = 176, 112
+	w := start(t, setup{nodes: 8, linkRate: 13e6, cache: 96 * MiB})
+	input, lost := w.files("input/file", chunks, item.ChunkSize), w.leader
+	w.spec.Ranks, w.spec.Paths = 1024, []string{"/input"}
+	w.all[1].read([]item.Key{item.Start}, readPattern{})
+	w.finish()
+	for _, n := range w.all {
+		if n.taken = 0; n == lost {
+			continue
+		}
+		keys := w.epochs(input, 1)
+		for first := range readers {
+			n.read(slices.Concat(keys[first:first+1], keys[min(first+readers, chunks):min(first+readers+1, chunks)]), readPattern{})
+		}
+	}
+	w.after(2*time.Second, lost.kill)
+	w.finish()
+	t.Logf("the new root took %d MiB, slowest call %v", w.leader.taken/MiB, w.slowest)
+	require.Empty(t, w.errors)
+	require.Less(t, w.leader.taken, int64(chunks*MiB*9/10))
 }
