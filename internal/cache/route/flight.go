@@ -81,7 +81,7 @@ func (r *Router) advance(f *flight) {
 			r.fetching[f.id] = true
 			r.Storage.Fetch(f.key, f.need.Urgency())
 		}
-	case !r.prefetches.Started(f.id) && r.waitsItsTurn(f):
+	case !r.prefetches.Started(f.id) && f.isPrefetch():
 		f.stage = deferred
 		r.prefetches.Push(f.id, f, f.priority(), weight(f.key))
 		r.pumpPrefetches()
@@ -123,7 +123,7 @@ func (r *Router) hurry(f *flight, need protocol.Need) {
 	unbounded := need&^f.need&protocol.Keeping != 0
 	f.need |= need
 	switch {
-	case f.stage == deferred && (sooner || !r.waitsItsTurn(f)):
+	case f.stage == deferred && (sooner || !f.isPrefetch()):
 		r.advance(f)
 	case f.stage == referred && (sooner || unbounded):
 		r.askReplicas(f, f.fewWant)

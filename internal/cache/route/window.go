@@ -65,13 +65,6 @@ func (f *flight) isPrefetch() bool {
 	return f.need&(protocol.Demand|protocol.Keeping) == 0 && len(f.waiters) == 0 && !slices.ContainsFunc(f.askers, asker.isPeer)
 }
 
-// waitsItsTurn reports whether f passes the window. So does a chunk that only this node's ranks want.
-// Asked for all at once, such chunks queue at many nodes, and later ones overtake the first.
-func (r *Router) waitsItsTurn(f *flight) bool {
-	isOwn := f.need&protocol.Keeping == 0 && len(f.waiters) == 0 && !slices.ContainsFunc(f.askers, asker.isPeer)
-	return f.isPrefetch() || isOwn && f.key.Kind == item.KindChunk
-}
-
 // pumpPrefetches starts the prefetches for which the window has room.
 func (r *Router) pumpPrefetches() {
 	limit := initialWindow + r.recent.now.forMountProcess + r.recent.before.forMountProcess
