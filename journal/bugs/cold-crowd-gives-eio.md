@@ -13,7 +13,8 @@ Case: none, since it needs a thousand nodes. Status: fixed.
 | tried | result |
 |---|---|
 | ignore every hedge while the link is backed up | The crowd passed. But with one head's link at 1 MB/s, 331 reads failed that had not. |
-| **only if that chunk's head is not far behind the others** | Both pass. |
+| only if that chunk's head is not far behind the others | One read failed, with one seed of five. The crawling head's queue made the link look full for the others. |
+| **only if its queue is within half of the others' mean** | Both pass. |
 
 **Cost.** A request has one more byte.
 

@@ -15,7 +15,7 @@ import (
 func FuzzMessages(f *testing.F) {
 	const trees, nodes = 8, 100
 	key := item.ChunkOf("/a/b", 7)
-	f.Add(Want{key, Demand | Keeping, true, true, true, 9, true, []topology.Node{4}}.Encode())
+	f.Add(Want{key, Demand | Keeping, true, true, true, 9, true, true, []topology.Node{4}}.Encode())
 	f.Add(append(EncodeID(salt.ID(key)), salt.Seal(nil, salt.ID(key), item.Answer{Body: []byte("body")})...))
 	f.Add((&Fail{salt.ID(key), "why", Absent}).Encode())
 	f.Add(Peek{salt.ID(key), Keeping, true, true, 5, true}.Encode())

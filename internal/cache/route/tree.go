@@ -198,7 +198,8 @@ func (r *Router) isBottleneck(key item.Key) bool {
 	}
 	forHead := r.Network.BacklogTo(r.Topology.Head(r.Topology.TreeOf(key)))
 	forOthers := r.Network.Backlog() - forHead
-	return forOthers > relayMargin && 2*forHead*(len(r.trees)-1) < 3*forOthers // a head that is far behind the rest may crawl
+	ifAlike := forHead * (len(r.trees) - 1)
+	return forOthers > relayMargin && 2*max(ifAlike, forOthers) < 3*min(ifAlike, forOthers) // or else a head's own link may crawl
 }
 
 // noteRace is told who has delivered f's item.
