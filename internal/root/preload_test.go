@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -42,6 +43,7 @@ func (h holes) Range(ctx context.Context, key item.Key, file item.Entry, buf []b
 }
 
 func TestAPreloadNeedsNoRoomForHoles(t *testing.T) {
+	pack.Compress(answer{Body: zeros}) // or its encoder would belong to the first bubble
 	for data, fits := range map[uint32]bool{4: true, largeChunks / 2: false} {
 		withRoot(t, nil, func(f *fake) {
 			f.perOp, f.root.Storage, f.root.Spec.Preloads = time.Millisecond, holes{f, data}, []string{large.Path}
