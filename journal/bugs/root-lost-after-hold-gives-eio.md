@@ -20,5 +20,5 @@ Case: `root-lost-after-hold-gives-eio`. Status: open.
 **The script still fails,** in 3 runs of 5 on a machine with a load of over 400, with 1 to 6 errors. With no fault its slowest read takes 25 s too, so a third cause is left.
 Each node's link needs 14 s for what it lacks. Its reads queue at many nodes, later ones overtake the first, and the slowest takes as long as all together.
 
-**Tried** in ATTEMPT: ranks' own chunks pass the window of prefetches, in order. In simulation the slowest call fell from 20 s to 15 with no fault, but only from 20.6 to 19 with the root node lost.
+**Tried** in aa70f245: ranks' own chunks pass the window of prefetches, in order. In simulation the slowest call fell from 20 s to 15 with no fault, but only from 20.6 to 19 with the root node lost.
 And two chunks that hang at storage would hold up all of a node's others, since only the root node knows which have been fetched. It was removed.
