@@ -133,6 +133,14 @@ release`, "treecache", "shared-nodes")
 	}
 }
 
+func TestWithNoInstallationAFrozenSymlinkInPlaceLeadsToFrozenCodeOrToStorage(t *testing.T) {
+	c := asFreezer(t, `mkdir src ~/{common,runs}; echo 'v = 1' >~/common/lab.py; touch ~/runs/plot.py; ln -s ~/common/lab.py ~/runs src
+echo 'import os, lab; open(os.path.dirname(__file__) + "/runs/new", "w"); print(lab.v)' >src/train.py
+held a --software src <<<'try --in-place src -- srun python src/train.py'
+echo 'v = 22' >~/common/lab.py; release; ls ~/runs/new`)
+	assert.Equal(t, "1\n", c.stdout, c.stderr)
+}
+
 func TestASnapshotThatAFrozenJobNamesWinsOverLinkedCode(t *testing.T) {
 	c := asFreezer(t, `mkdir -p ~/lib/solver $packages/solver; edit() { echo "v = $1" >~/lib/solver/__init__.py; }
 edit 1; treecache snapshot save ~/lib --out ~/paper.snap; edit 22; ln -s ~/lib/solver/__init__.py $packages/solver

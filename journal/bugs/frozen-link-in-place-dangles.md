@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** It is given the mount's own directory.
 
-**Test.** `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`.
+**Test.** `TestWithNoInstallationAFrozenSymlinkInPlaceLeadsToFrozenCodeOrToStorage`.
