@@ -20,7 +20,7 @@ The mount process has four pipes. If it can have none that is large enough, it m
 
 **Not chosen.** The mark alone. A kill seldom cuts the copy, but the next process cannot tell, so most kills under direct reads would fail a right job.
 
-**Cost.** A direct read of 1 MiB takes two requests: 921, 1,088 and 1,276 µs against 668, 923 and 1,192, in turn on a crowded machine. Those of 4 and 64 KiB are as before. Where the job is full, its halves are fetched apart.
+**Cost.** A direct read of 1 MiB takes two requests: 921, 1,088 and 1,276 µs against 668, 923 and 1,192, in turn on a crowded machine. Those of 4 and 64 KiB are as before. Where the job is full, its halves [can be fetched apart](direct-reads-cost-storage-double.md).
 
 **Left.** The kernel can still be migrating the page into which it copies a request, as [before](../new-fronts.md#a-kill-during-a-copy). Nothing has shown that.
 

@@ -75,3 +75,25 @@ func TestACopyThatIsOutOfTimeEndsShortAndTheNextHasItsOwnTime(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfOfADirectReadNeedsAllOfIt(t *testing.T) {
+	const mib = 1 << 20
+	pipe := make([]int, 2)
+	require.NoError(t, unix.Pipe2(pipe, unix.O_CLOEXEC))
+	defer unix.Close(pipe[1])
+	thread := make(chan procfs.Thread)
+	go func() {
+		runtime.LockOSThread()
+		defer unix.Close(pipe[0])
+		thread <- procfs.Thread(unix.Gettid())
+		_, _ = unix.Readv(pipe[0], [][]byte{make([]byte, mib)})
+	}()
+	c := <-thread
+	require.Eventually(t, func() bool { return c.CallNow().Number == unix.SYS_READV }, time.Minute, time.Millisecond)
+	withTimer(t, func(t *testing.T, tm *timer) {
+		for off, want := range map[uint64][2]int64{0: {0, mib}, mib / 2: {0, mib}, mib: {mib, mib * 3 / 2}} {
+			from, to := tm.Begin(0, ask.Question{Caller: c, Inode: tm.top, Off: off, End: off + mib/2, Direct: true}, false).Needed()
+			assert.Equal(t, want, [2]int64{from, to})
+		}
+	})
+}

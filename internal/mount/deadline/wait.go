@@ -197,11 +197,17 @@ func (w *Wait) FinishRead(err error) {
 // Needed is the method of view.Call. Where the caller's call does not tell, all of the request is needed.
 func (w *Wait) Needed() (off, end int64) {
 	off, end = int64(w.Off), int64(w.End)
-	if w.Direct {
+	if w.Direct && end-off <= view.KernelRead {
 		return off, end
 	}
 	w.tracker.BeforeWait()
 	call := w.Caller.Glance()
+	if w.Direct { // the kernel cuts a long one into requests of half a chunk
+		if start, length, known := w.Caller.LeastRead(call); known && start <= w.Off && w.End-start <= length {
+			return int64(start), int64(start + min(length, item.MaxOffset))
+		}
+		return off, end
+	}
 	if start, length, told := w.Caller.RangeOf(call); told {
 		w.Told = Extent{start, length}
 		page, to := uint64(os.Getpagesize()), start+min(length, item.MaxOffset)

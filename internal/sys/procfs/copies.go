@@ -3,6 +3,7 @@ package procfs
 import (
 	"encoding/binary"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,15 @@ func (c Thread) copyStart(call SystemCall) (start uint64, known bool) {
 		return c.StartOf(SystemCall{Number: unix.SYS_READ, Args: [6]uint64{fd}})
 	}
 	return c.wordAt(offsetAt) // which also moves only when the call ends
+}
+
+// LeastRead returns a part of a file that c's read is sure to need: all of it, or what fills its first buffer.
+func (c Thread) LeastRead(call SystemCall) (start, length uint64, known bool) {
+	if start, known = c.StartOf(call); !known || call.Number == unix.SYS_READ || call.Number == unix.SYS_PREAD64 {
+		return start, call.Args[2], known
+	}
+	length, known = c.wordAt(call.Args[1] + uint64(unsafe.Offsetof(unix.Iovec{}.Len)))
+	return start, length, known
 }
 
 // wordAt returns a number in c's memory, unless that is hidden or slow to read.
