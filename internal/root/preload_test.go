@@ -54,3 +54,14 @@ func TestAPreloadNeedsNoRoomForHoles(t *testing.T) {
 		})
 	}
 }
+
+func TestRanksAreNotHeldForEveryHoleOfAHollowFile(t *testing.T) {
+	pack.Compress(answer{Body: zeros}) // as above
+	withRoot(t, nil, func(f *fake) {
+		f.holdFor(&f.root.Spec.Paths)
+		f.root.Storage = holes{f, 1}
+		require.NoError(f, f.demand(item.Start))
+		require.True(f, f.Has(small))
+		require.False(f, f.Has(item.ChunkOf(large.Path, largeChunks-1)))
+	})
+}

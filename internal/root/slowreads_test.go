@@ -39,6 +39,16 @@ func TestAJobOfMiddleSizeIsHeldIfStorageIsSeenToReadSlowly(t *testing.T) {
 	}
 }
 
+func TestAJobThatIsHeldForSlowReadsIsAdvisedNoDeadline(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.perOp = 10 * time.Millisecond
+		_, told := dataSet{f, []int{300, 10}, 500}.launch(240)
+		require.Len(f, told, 1)
+		require.Contains(f, told[0].text, "To start sooner")
+		require.NotContains(f, told[0].text, "--deadline")
+	})
+}
+
 func TestSmallFilesAreTimedToo(t *testing.T) {
 	for perOp, held := range map[time.Duration]bool{10 * time.Millisecond: true, time.Millisecond: false} {
 		withRoot(t, nil, func(f *fake) {
