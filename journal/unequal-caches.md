@@ -45,3 +45,4 @@ These are counted from the code.
 ## What is left
 
 Until the first survey, the root takes every cache to be as large as its own. So the warning at the launch, and the check that a preload fits, can still be wrong either way when caches differ.
+The table is never changed. If a large node is lost, its items fall back to the small nodes that they came from. So [the root still paces readers by the smallest cache](bugs/lost-large-node-fails-one-pass.md).

@@ -54,43 +54,37 @@ func (r *Root) survey() (latest map[int][]item.ID) {
 		return nil
 	}
 	latest = map[int][]item.ID{}
-	var total int64
+	total, least := int64(0), int64(math.MaxInt64)
 	for node, reading := range readings {
-		latest[node], total = reading.Latest, total+reading.Room
+		latest[node], total, least = reading.Latest, total+reading.Room, min(least, reading.Room)
 	}
 	r.meanRoom.Store(total / int64(len(readings)))
-	r.readers.resize(status.Keepable(tightest(readings, r.weigh(readings)), len(r.Spec.Nodes)))
+	// The smallest evicts soonest. That goes for shares by room too, since a lost node's items fall back to small ones.
+	r.readers.resize(status.Keepable(least, len(r.Spec.Nodes)))
+	r.weigh(readings)
 	return latest
 }
 
-// weigh returns the rooms that shares go by, or none if they are equal. It publishes them when that is due.
-func (r *Root) weigh(readings map[int]Reading) topology.Rooms {
+// weigh has shares go by the job's table of rooms, which it publishes when that is due.
+func (r *Root) weigh(readings map[int]Reading) {
 	nodes := len(r.Spec.Nodes)
 	table, published := r.Ledger.Get(r.id(roomsNote))
 	if !published {
 		all := r.rooms.note(readings, nodes, r.meanRoom.Load())
 		least := slices.Min(all)
 		if least >= all.Mean()/10*9 || r.fetchedBytes.Load() < status.Keepable(least, nodes)/2 && !r.Peers.Crowded() {
-			return nil
+			return
 		}
 		table, _ = r.Ledger.Publish(r.ctx, r.id(roomsNote), all.Encode()) // fails only when the next root takes over
 	}
+	r.readers.reachOver(r.keepable())
 	r.Peers.Weigh(table)
-	return topology.ReadRooms(table, nodes)
 }
 
-// tightest returns the least room that a node has for an equal share of the items. That node evicts soonest.
-func tightest(readings map[int]Reading, weights topology.Rooms) int64 {
-	least, mean := math.Inf(1), 0.0
-	if weights != nil {
-		mean = float64(weights.Mean())
-	}
-	for node, reading := range readings {
-		room := float64(reading.Room)
-		if weights != nil {
-			room *= mean / float64(weights[node])
-		}
-		least = min(least, room)
-	}
-	return int64(least)
+// reachOver has a node be waited for from as far behind as all caches together allow. If a large
+// one is lost, most of the window is fetched again, and slow nodes fall back by that much.
+func (w *slidingWindow) reachOver(keepable int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reach = max(w.reach, keepable/5*6)
 }

@@ -59,3 +59,21 @@ func TestInputThatFitsTheCachesThatALostRackLeavesIsFetchedOnceMore(t *testing.T
 	require.False(t, w.leader.core.Replica.Crowded)
 	require.Less(t, w.refetches(), len(set)*16/80, "which is the rack's share")
 }
+
+func TestOnePassInOrderOutlivesTheNodeWithTheLargestCache(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 9, cache: 40 * MiB})
+	large, input := w.all[8], w.files("input", 768, item.ChunkSize)
+	large.cache.size = 640 * MiB
+	for i, n := range w.all[:8] {
+		n.read(input, readPattern{ahead: 4, work: time.Duration(i) * 8 * time.Millisecond})
+	}
+	for len(w.fetches) < 250 {
+		w.step()
+	}
+	require.NotNil(t, w.topology.Rooms())
+	large.kill()
+	w.finish()
+	require.Empty(t, w.errors)
+	require.Less(t, w.refetches(), len(input)/2)
+}
