@@ -13,3 +13,5 @@ Case: `input-lost-node-fails-later-pass`. Group: `input`. Status: open.
 | shuffled, 1.5 MB | 22 in the second | 32 in the third |
 
 **Cause.** By that entry, bytes that were evicted unread take their last fetch in the second pass, and a lost node takes them with it. The tester did not trace it, and tried no fix.
+
+**Tried.** [Counting the job as full from its start](../full-from-the-start.md) only changed which cells fail. Without it, two of these six still do: those of 1.5 MB.

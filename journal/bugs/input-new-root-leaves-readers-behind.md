@@ -14,3 +14,5 @@ Case: `input-new-root-leaves-readers-behind`. Group: `input`. Status: open.
 After [the changes for shuffled input](../unread-bytes.md), which do not aim at it, it was right 4 of 5, again on an overloaded machine.
 
 At a7cbcbe9 it was right 7 of 7, twice on four cores with 24 busy loops. It stays open, since no change is known to explain the earlier failures.
+
+It showed again in 2 runs of 7, at a load of 300 to 600 on 32 cores, and was not traced.

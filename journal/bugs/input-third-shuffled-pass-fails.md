@@ -7,3 +7,5 @@ This is what remains of [`input-second-shuffled-pass-fails`](input-second-shuffl
 Those bytes have no fetch left after the second pass, and the job keeps only half of its caches' size of them for good.
 
 **Tried.** [A rule that drops no unread byte](../unread-bytes.md) failed sooner. With the smaller changes there, the script was right 3 of 5, and the other runs failed 1 and 2 reads of 352. So it stays open.
+
+[Counting the job as full from its start](../full-from-the-start.md) was tried too, and did not end it.

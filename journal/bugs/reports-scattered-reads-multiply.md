@@ -1,8 +1,13 @@
-# Small scattered reads of input that outgrows the caches multiply storage's operations
-Case: `reports-scattered-reads-multiply`. Group: `waste`. Status: open.
+# Small scattered reads of input that outgrew the caches multiplied storage's operations
 
-**Found by** an independent tester (a model) of 57faf446.
+Case: `reports-scattered-reads-multiply`. Status: fixed.
 
-**How it shows.** A job reads 12,000 bytes from each record of 24 files, and no byte twice. In one run at a7cbcbe9, on a busy machine, that took 19,997 operations and 27.5 s. With no cache it took 4,352 and 2.5 s. Every read was right.
+**Found by** an independent tester (a model).
 
-**Cause.** Each read is 2.3 requests for pieces, a stat and a look. [Even with one request](../one-queue.md#why-the-launches-miss-their-targets) that is three times storage's own, which is the script's limit.
+**How it showed.** 4,320 reads of 12,000 bytes cost storage about 19,000 operations, and 4,350 with no cache.
+
+**Cause.** Such a read is three or four pieces of a page each. The pieces of a chunk wait 2 ms to share a request, but a single page did not, since it might come from a page fault. So each had its own request and checks.
+
+**Fix.** A page waits too, from when a piece has come too late to share a request, until one has waited in vain. The case now takes 11,100 operations. A read costs three: itself and two `stat` calls. It can take 2 ms longer.
+
+**Test.** `TestAPageWaitsForOthersOnlyWhileTheyComeTogether`.
