@@ -49,7 +49,7 @@ No. A first launch is about 1% faster, and a second launch is the same.
 | a7cbcbe9 | 92.3, 90.6, 90.7 | 163,100 to 164,100 | 29.9, 29.2, 29.1 | 56,800 to 57,100 | 33, 26, 1 |
 | b12f33cd | 88.1, 89.8, 89.6 | 160,400 to 161,900 | 29.6, 29.3, 29.3 | 57,200 | 25, 1, 4 |
 
-[The manual](../docs/figures.md#software-from-live-storage-on-one-machine) has the same job in turn with 57faf446. The waits there were 11, 119 and 42 for b12f33cd, and 12, 7 and 14 for 57faf446.
+[A table below](#software-from-live-storage) has the same job in turn with 57faf446. The waits there were 11, 119 and 42 for b12f33cd, and 12, 7 and 14 for 57faf446.
 
 The manual's [32 ranks](../docs/figures.md#a-node-with-32-cores) and [real import](../docs/figures.md#a-real-import) ran b12f33cd alone, in three rounds on one machine. The waits were 107, 2 and 2 for the former, and 5, 1 and 15 for the latter.
 On another machine, they were 4, 2 and 1 for the stack of 8,000 files, and 37, 9 and 2 for the import beside squashfs.
@@ -70,3 +70,37 @@ With 400,000 files (6 GB) and 32 bound ranks, in one run of e1cde2ce, staging to
 
 The worst gap is with `--reorder`, and 44198ce4 and 63dc5524 tried to close it. On a very noisy host, 88, 51 and 69 s became 41, 35 and 16. With `--shuffle`, 19.4, 13.3 and 18.9 became 16.0, 10.6 and 13.4.
 23bd2806 reverted them for [what they wasted](bugs/gates-out-of-order-earn-too-much.md).
+
+## Earlier versions, as the manual had them
+
+b12f33cd is a draft that was squashed into 311d7dcb. The manual keeps only the current figures, so these comparisons have moved here.
+
+### Software from live storage
+
+| | limit | seconds at b12f33cd | operations | seconds at 57faf446 | operations |
+|---|---|---|---|---|---|
+| first launch | 64 | 89.8, 89.3, 88.1 | 159,700 to 160,300 | 143.9, 146.8, 145.1 | 278,400 to 285,000 |
+| second launch | 22 | 29.6, 29.8, 29.4 | 57,000 to 57,600 | 91.9, 89.8, 91.1 | 178,600 to 182,700 |
+
+### Against earlier versions
+
+    --workload launch-parts --files 4000 --bytes 600MB --input-bytes 4GB --method live --treecache PROGRAM
+
+The versions took turns on the same 8 machines. 75990da is the first that did the whole job.
+
+| | b12f33cd | 57faf446 | 75990da |
+|---|---|---|---|
+| first launch: 4,000 files (600 MB), then 4 GB in shards | 18.5, 19.6, 19.5 | 32.8, 23.4, 19.6 | 173, 176, 123 |
+
+### The largest runs
+
+These are of earlier commits, with one reader, and each is one run.
+
+| job | commit | slowest rank | limit |
+|---|---|---|---|
+| the stack from live storage and 200 GB, on 499 machines | 5fe1d65d | 546 | the root node's link: 221 |
+| the stack from a snapshot and 200 GB, on 125 machines | 3aa1cbc | 365 | the root node's link: 277 |
+| the same with 8,000 ranks | 3aa1cbc | 490 | the same |
+| the scaled-down stack on 20,000 nodes, 160 to a machine | 3aa1cbc | 101, with no error | |
+
+![The launch of 500 ranks with 200 GB, over time](final-figures.svg)
