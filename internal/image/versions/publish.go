@@ -121,12 +121,6 @@ func (d *Draft) takeTurn(label image.Info, named map[string]bool, dir, parent *o
 	// Each turn has a new name, so a version whose link has gone is never published later.
 	version := newVersionName(time.Now())
 	link, target := pending.beside(version), filepath.Join(filepath.Base(Dir(s.file)), version)
-	if os.Geteuid() == 0 {
-		target = twin.beside(target)
-		if err := s.copy(d.name, twin.beside(version)); err != nil {
-			return err
-		}
-	}
 	if err := s.Symlink(target, link); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func resolveOnce(file string) (string, error) {
 	} else if err != nil {
 		return "", err
 	}
-	return original(version), nil
+	return version, nil
 }
 
 // A hop is one name in a chain of symlinks. The last has no target.

@@ -41,12 +41,11 @@ const (
 	foreign  kind = ""
 	partial  kind = ".partial"
 	whole    kind = ".snap"
-	twin     kind = ".copy"
 	pending  kind = ".link"
 	replaced kind = ".replaced"
 )
 
-var ourNames = regexp.MustCompile(`^(\d+-)?(\d+|[A-Z2-7]{26})\.partial$|^\d{8}T\d{6}\.\d{6}Z-[A-Z2-7]{6}\.(snap|copy|link|replaced)$`)
+var ourNames = regexp.MustCompile(`^(\d+-)?(\d+|[A-Z2-7]{26})\.partial$|^\d{8}T\d{6}\.\d{6}Z-[A-Z2-7]{6}\.(snap|link|replaced)$`)
 
 func kindOf(name string) kind {
 	if !ourNames.MatchString(name) {
@@ -96,8 +95,6 @@ func present(file string) (string, error) {
 	switch target, err := readlinkAfresh(file); {
 	case err == nil && kindOf(filepath.Base(target)) == whole: // whose names are unique, so the way there does not matter
 		return filepath.Base(target), nil
-	case err == nil && kindOf(filepath.Base(target)) == twin:
-		return whole.beside(filepath.Base(target)), nil
 	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EINVAL):
 		return "", nil
 	default:
