@@ -85,7 +85,7 @@ func SrunEpilog(ctx context.Context) error {
 		// salloc would take SIGKILL for success.
 		return errors.Join(unix.Prlimit(os.Getppid(), unix.RLIMIT_CORE, new(unix.Rlimit), nil), unix.Kill(os.Getppid(), unix.SIGABRT))
 	}
-	return step.endSallocsCommand(ctx)
+	return nil
 }
 
 // A hookedStep is that of the srun which runs this process.

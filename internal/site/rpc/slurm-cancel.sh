@@ -7,8 +7,6 @@ echo "$jobs" | while read -r id restarts state batch name first; do
 	if [ "$id $restarts" = "$1 $2" ] && [ "$state" != COMPLETING ]; then
 		# Only the first component of a heterogeneous job has the script and its output.
 		case $first in [1-9]*) id=$first name=$first ;; esac
-		# The SrunEpilog learns from this who ended the job.
-		[ "$batch" != 0 ] || scontrol update job="$id" Comment="ended by treecache"
 		# The message is lost if the job ends before it arrives.
 		scontrol notify "$id" "$3" && sleep 0.5
 		# A script's status is the job's, and a plain cancel would let it exit 0. Both flags together mean its process group.
