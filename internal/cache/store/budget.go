@@ -96,9 +96,6 @@ func (s *Store) KeepToBudget(ctx context.Context, file *os.File, reserve int64, 
 		if wait = latestLook; err != nil {
 			continue
 		}
-		if began := time.Now(); refused.began.IsZero() && u.own > 0 && errors.Is(tryRoom(file, min(reserve, u.own)), unix.EDQUOT) {
-			refused = refusal{began, true}
-		}
 		if refused.began.After(gaveBack) { // or else what is free now was not then
 			b.refuse(refused, u)
 		}
@@ -158,20 +155,6 @@ func newBallast(beside *os.File) *os.File {
 		_ = unix.Fallocate(int(ballast.Fd()), 0, 0, size) // or else the cache will get no room either
 	}
 	return ballast
-}
-
-// tryRoom takes size bytes beside the cache's file, and gives them back. A quota that statfs hides refuses that before it refuses the job.
-func tryRoom(beside *os.File, size int64) error {
-	name, err := os.Readlink(procfs.ByDescriptor(beside))
-	if err != nil {
-		return err
-	}
-	trial, err := os.OpenFile(filepath.Dir(name), os.O_WRONLY|unix.O_TMPFILE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer trial.Close()
-	return unix.Fallocate(int(trial.Fd()), 0, 0, size)
 }
 
 // stillCeded returns those of blocks that have not come into use again.
