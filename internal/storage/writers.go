@@ -78,7 +78,7 @@ func (c *call) awaitTruncation(h *handle) error {
 	const (
 		// Replicas and parity take up to so many times a file's size, which the first such file shows.
 		// An empty file may count its inode, and a small one have a large block.
-		overhead, emptySlack, slack              = 4, 2 << 10, 6 << 10
+		overhead, emptySlack, slack              = 4, 2 << 10, 4 << 20
 		shortestRest, longestRest, freedPerMilli = 100 * time.Millisecond, 8 * time.Second, 500 << 10
 		// A writer on a crowded machine may wait this long for its turn.
 		stall = 2 * time.Second
