@@ -14,7 +14,7 @@ Work is given up after an error, a lost peer or no progress, or for a rank whose
 | who waits | progress is | given up all the same |
 |---|---|---|
 | the root, for its own read (`cache/flow.go`) | 4 MiB a second from storage, or two fifths of what the last rival had | when a rank has waited 10 s, or the read has been stuck for 25 s |
-| the root, for a reader's read (`root/delegate.go`) | any chunk from that reader, in 4.7 s if a rank waits and else in 14 s. Slow storage lengthens that | when a rank has waited 9 s |
+| the root, for a reader's read (`root/delegate.go`) | an answer to any read that it was given before this one, or with it, in 4.7 s, or 14 s while ranks are held. Slow storage lengthens that | when a rank has waited 9 s |
 | the root, for a reader's copies | not judged, since they wait for other nodes. The reader's own limit for replicas ends the wait | the same |
 | a node, for its disk (`store/progress.go`) | 16 MiB a second, of its own calls or of all that the device moves, over 2 s | after 10 s, or less with a shorter deadline |
 
@@ -22,7 +22,7 @@ Which readers get chunks is now a separate matter (`root/roster.go`), since pass
 
 - A lost reader is left to the failure detector. It used to rest for a minute, though the fault may have been the root's own link.
 - A reply is late after 3 s. A reader that owes twice its share of the late replies gets no more until it has caught up.
-- A reader that has failed while storage answers the root rests for 1, 4, 16 and then 60 s. One that was given up on rests for 60 s. Any chunk that it delivers ends its rest.
+- A reader that has failed while storage answers the root rests for 1, 4, 16 and then 60 s. One that was given up on rests for 60 s. A chunk ends its rest, once it owes none that was given up.
 
 ## What failed
 
@@ -34,6 +34,7 @@ Which readers get chunks is now a separate matter (`root/roster.go`), since pass
 | Pass over a late reader unless most readers are late (1553763d). | A node on a crawling link is also a replica, and made three healthy readers late. So it kept getting chunks, and a call took 22 s. |
 | Take any sector that a disk moves for progress (641cca82). | [A disk that crawls failed reads, and stalled the whole job](bugs/crawling-disk-fails-reads.md). |
 | After a reader's error, have all chunks wait for the root's look at that file (1553763d). | [One bad file stopped all readers](bugs/bad-file-stops-all-readers.md). |
+| Take any chunk from a reader for progress on all its reads (1553763d). | [Readers on which only some files hung failed reads](bugs/half-hung-readers-fail-reads.md). |
 | Drain the window of reads, as the tester suggested. | Not built. The window had not grown, and a drain idles far storage. |
 
 ## What it costs

@@ -19,8 +19,11 @@ type roster struct {
 
 // A standing is one reader's.
 type standing struct {
-	// reads counts the chunks that it has read, and late the replies that it has owed for long.
-	reads, late int
+	// owed has when each read was asked for that it has yet to answer. givenUp has those that nobody waits for.
+	owed    map[*delegatedRead]time.Time
+	givenUp map[*delegatedRead]bool
+	// late counts the replies that it has owed for long.
+	late int
 	// rest is how long its latest rest is, and restEnds when that is over.
 	rest     time.Duration
 	restEnds time.Time
@@ -37,7 +40,7 @@ func (ro *roster) of(node int) *standing {
 		if ro.readers == nil {
 			ro.readers = map[int]*standing{}
 		}
-		ro.readers[node] = new(standing)
+		ro.readers[node] = &standing{owed: map[*delegatedRead]time.Time{}, givenUp: map[*delegatedRead]bool{}}
 	}
 	return ro.readers[node]
 }
@@ -81,18 +84,43 @@ func (ro *roster) addLate(node, step int) {
 	ro.late += step
 }
 
-// noteRead is told of each chunk that a node has read, however late. That ends its rest.
-func (ro *roster) noteRead(node int) {
+func (ro *roster) noteAsked(read *delegatedRead, now time.Time) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	s := ro.of(node)
-	s.reads, s.rest, s.restEnds = s.reads+1, 0, time.Time{}
+	ro.of(read.reader).owed[read] = now
 }
 
-func (ro *roster) reads(node int) int {
+func (ro *roster) giveUp(read *delegatedRead) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	return ro.of(node).reads
+	s := ro.of(read.reader)
+	if _, owes := s.owed[read]; owes {
+		s.givenUp[read] = true
+	}
+}
+
+// noteAnswered is told how each read ends, however late. A chunk ends its reader's rest, unless others still hang there.
+func (ro *roster) noteAnswered(read *delegatedRead, hasChunk bool) {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	s := ro.of(read.reader)
+	delete(s.owed, read)
+	delete(s.givenUp, read)
+	if hasChunk && len(s.givenUp) == 0 {
+		s.rest, s.restEnds = 0, time.Time{}
+	}
+}
+
+// owedFrom counts the reads that a node owes, and was asked for by some time.
+func (ro *roster) owedFrom(node int, by time.Time) (count int) {
+	ro.mu.Lock()
+	defer ro.mu.Unlock()
+	for _, asked := range ro.of(node).owed {
+		if !asked.After(by) {
+			count++
+		}
+	}
+	return count
 }
 
 // rest has other readers take a node's share, for least or longer.
