@@ -19,6 +19,6 @@ In one try of four, a job on shared nodes also got it 5 s after its node, which 
 | remove the first job's mounts | Not tried: the same, and the prolog can run before Slurm has stopped that job. |
 | cancel either job | Not built. One loses work that staff meant to keep, and the other may never use the cache. |
 
-A mount namespace for each job would end it. That takes a Slurm plugin, and `ssh` logins would be outside it.
+A mount namespace for each job would end it. That takes a Slurm plugin, which the design rules out, and `ssh` logins would be outside it.
 
 An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

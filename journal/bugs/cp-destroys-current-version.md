@@ -13,7 +13,16 @@ Case: `cp-destroys-current-version`. Group: `kept`. Status: open.
 | The append-only attribute | It stopped `cp`, but also `rm` and `chgrp`. It takes root to set, and NFS has none. |
 | fs-verity | The file system did not support it. NFS has none either. |
 | FILE is a link to a directory | `cp backup FILE` exited 0 and restored nothing, and `cp FILE backup` failed. |
-| FILE is a copy of the version | The version was safe. Not built in: each save would write and keep twice the bytes, 400 GB for an input of 200 GB, and going back or keeping a version by a symlink would have the same bug. |
+| FILE is a copy of the version | The version was safe. But each save would write and keep twice the bytes, 400 GB for an input of 200 GB, and going back or keeping a version by a symlink would have the same bug. |
+
+**Built, and removed** (c2b48462). When the superuser saved, FILE led to a copy beside the version. Jobs read the version for as long as the copy had the same instant, and otherwise the copy, so that a restore took effect. One run each:
+
+| | before | with the copy |
+|---|---|---|
+| `cp backup FILE` | The version was overwritten. | Every version was safe. |
+| a save of 100 MiB, with 150 MiB free | saved | `no space left on device` |
+
+So it fails saves that are right today. It also guards only once: after a restore jobs read the copy, and a second `cp` overwrote that. A snapshot that another user saved has no copy.
 
 **Why it stays.** `cp` opens what FILE leads to and truncates it, and no code of ours runs meanwhile. If FILE leads to the bytes that jobs read, only storage could refuse, and shared storage has nothing that binds root.
 If it does not, it is a second copy, or `cp FILE backup` saves no snapshot. `cp --remove-destination` replaces the link and is safe.

@@ -30,4 +30,6 @@ It would also only narrow the race: the kernel's memory of a name can run out be
 **Why it is a limit.** A walk that fails above the mount sends the cache no request, so nothing of ours is asked. The one built way to be asked first harmed right jobs, as above, and [so did the relay](../relay.md).
 The layout shows only that a tree lies below a mount point, which is so for nearly every environment, and not that storage will fail. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
 
+**The fix that is left** is to refuse every tree in place below a mount point, which the design rules out: it keeps such trees.
+
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

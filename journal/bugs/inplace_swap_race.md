@@ -16,4 +16,6 @@ Only on paper: Landlock cannot deny a directory whose parent it allows, and to a
 
 **Why it is a limit.** The kernel drops the mount and finishes the rank's walk in one system call, and tells others afterwards. Nothing shows before ranks start that a tree will be swapped. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
 
+**The fix that is left** is to refuse every tree in place below a mount point, which the design rules out: it keeps such trees.
+
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

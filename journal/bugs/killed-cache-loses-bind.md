@@ -18,4 +18,6 @@ To bind again would hide a time in which ranks [read live storage](inplace_swap_
 **Why it is a limit.** Any process on the node, ours or not, can cause the lookup that makes the kernel detach the mount, and Linux has no way to pin a mount to a name that storage has disowned.
 How storage answers a killed caller cannot be seen before one is killed. The job fails, and gives no wrong answer. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
 
+**The fix that is left** is to refuse every tree in place below a mount point, which the design rules out: it keeps such trees.
+
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

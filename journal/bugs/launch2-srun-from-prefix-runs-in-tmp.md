@@ -21,4 +21,6 @@ The program could leave word for `stop`. But a job that was submitted from that 
 
 **Why it is a limit.** [`start` stays](../scripts.md), and where its script will later `cd` is in neither the command nor the layout. The attempts above failed, and were not repeated.
 
+**The fix that is left** is to refuse `start` on several nodes, which the design rules out: it keeps `start`.
+
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

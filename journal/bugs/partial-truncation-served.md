@@ -9,4 +9,4 @@ Case: `partial-truncation-served`. Group: `weak-proof`. Status: fixed.
 
 **Test.** `TestAFileThatIsBeingCutInHalfIsNotServedShort`, seen to fail without the fix. The case was right in 5 of 5 runs.
 
-**Cost.** On replicated storage a root's first large files wait 0.1 to 8 s. After a file with room set aside, a cut within its ratio is missed as before.
+**Cost.** On replicated storage a root's first large files wait 0.1 to 8 s. After a file with room set aside, a cut within its ratio is missed as before. So is [one that frees under 4 MiB](small-cut-gives-new-size.md).

@@ -13,4 +13,6 @@ To refuse all unknown FUSE storage would refuse the honest ones too.
 
 **Test.** The script showed it in each of two runs, and its control gave `ESTALE`.
 
-An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof. The only refusal left is that of all FUSE storage of unknown type.
+**The fix that is left** is to refuse all FUSE storage of unknown type, which the design rules out: it keeps such storage.
+
+An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -16,4 +16,6 @@ Links to the launcher's neighbours beside the shims would be more invented files
 
 **Why it is a limit.** [Scripts keep their shims](../scripts.md). A script that runs `srun` and one that asks `command -v srun` make the same search, with the same calls, so no file on `PATH` can answer them differently. Only the script's text tells them apart, and that is not read. So it cannot be refused before ranks start either.
 
+**The fix that is left** is to refuse scripts as the command of a launch, which the design rules out: it keeps scripts.
+
 **Checked.** An independent tester (a model) saw it in one run of the script, and agrees by reasoning that it is a limit.

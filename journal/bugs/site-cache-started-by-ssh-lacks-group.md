@@ -11,4 +11,6 @@ Case: `site-cache-started-by-ssh-lacks-group`. Group: `site-view`. Status: open.
 
 **In part.** If the group owns the file, the denial reaches the cache and ends the job: `TestADenialForAGroupThatOnlyALaterStepHasEndsTheJob`.
 
+**The fix that is left** is a Slurm plugin, which would know the job's groups, and the design rules out any plugin.
+
 An independent tester (a model) ran the script, which showed the bug, and agrees by reasoning that this is a limit.

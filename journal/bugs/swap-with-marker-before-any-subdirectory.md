@@ -11,4 +11,6 @@ Case: `swap-with-marker-before-any-subdirectory`. Group: `weak-proof`. Status: o
 
 **Why it is a limit.** mergerfs itself is [refused](../file-system-table.md), but an export hides the type. A root that has seen nothing below the directory finds the same number, and the same two new stamps, as after a job has made its output there. Whatever refuses the one refuses the other. That was [built, and failed plain jobs](proof2-chmod-and-new-name-admitted.md).
 
+**The fix that is left** is to refuse all FUSE storage of unknown type, which the design rules out, and which would not cover an export by NFS.
+
 An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

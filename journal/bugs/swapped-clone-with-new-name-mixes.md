@@ -11,4 +11,6 @@ Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: open.
 
 **Why it is a limit.** The swap comes after ranks have started, and the export has the type of any other. So there is nothing to refuse at the launch either.
 
+**The fix that is left** is to refuse all FUSE storage of unknown type, which the design rules out, and which would not cover an export by NFS.
+
 An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.

@@ -9,4 +9,6 @@ Case: `unseen-writeback-fuse-mixes`. Group: `weak-proof`. Status: open.
 
 **Why it is a limit.** The kernel answers even a forced `stat` with the times that it first saw, so the overwritten file looks just like one at rest on an honest read-only mount. Neither the command nor the table of mounts shows the case, so it cannot be refused alone.
 
+**The fix that is left** is to refuse all FUSE storage of unknown type, which the design rules out: it keeps such storage.
+
 An independent tester (a model) agrees that this is a limit, by running the script, which showed it, and by reasoning about the proof.
