@@ -25,11 +25,12 @@ batch --nodes=2 job`)
 	assert.Equal(t, "1 up\n1 failing\n1 stalled\n", c.stdout, c.stderr)
 }
 
-func TestAStepKeepsTheVersionOfASnapshotAfterAnInstall(t *testing.T) {
+func TestAStepIsRefusedAfterAnInstallInASnapshotThatOnlyThePrefixServes(t *testing.T) {
 	c := inCentre(t, stepsScript+`eval "$(treecache start -q --snapshot /shared/storage/me/env.snap)"
-step '' before; echo 'version = 2' >$1.new; mv $1.new $1; step '' after; treecache stop
+step '' before; echo 'version = 2' >$1.new; mv $1.new $1; step '' after || echo refused; treecache stop
 END
 as-user treecache snapshot save /shared/storage/me/env --out backing/me/env.snap >&2
 batch --nodes=2 job $package`)
-	assert.Equal(t, "1 before\n1 after\n", c.stdout, c.stderr)
+	assert.Equal(t, "1 before\nrefused\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "would run the new code beside the saved")
 }

@@ -154,6 +154,8 @@ func forStep(cache wrap.Cache, command []string) (wrap.Cache, error) {
 	if cache.OnStorage, stalled = timed.Call(lookTime, func() ([]string, error) { return installed.Changed(), nil }); stalled != nil {
 		notify("storage does not answer, so this step uses its software as it was when the cache started")
 		return cache, nil //nolint:nilerr // the rest is advice
+	} else if err := installed.CheckLeaving(cache.OnStorage); err != nil {
+		return cache, err
 	} else if len(cache.OnStorage) > 0 {
 		notify("packages were installed in %s, or removed, after the cache started, so this step reads it from storage; "+
 			"start the cache again to cache it", firstFew(cache.OnStorage))

@@ -1,6 +1,6 @@
 # An install made later steps leave their snapshot
 
-Case: `start-snapshot-step-runs-later-install`. Status: fixed.
+Case: `start-snapshot-step-runs-later-install`. Status: refused.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,6 @@ Case: `start-snapshot-step-runs-later-install`. Status: fixed.
 
 **Cause.** An environment from a snapshot was watched for installs like a live one.
 
-**Fix.** It is not watched.
+**Fix.** The step is refused. The first fix, not to watch it, [mixed two versions](start-snapshot-step-mixes-versions.md).
 
-**Test.** `TestAStepKeepsTheVersionOfASnapshotAfterAnInstall`.
+**Test.** `TestAStepIsRefusedAfterAnInstallInASnapshotThatOnlyThePrefixServes`.
