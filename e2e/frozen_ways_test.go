@@ -84,25 +84,25 @@ release`)
 }
 
 // The first job has only the prefix, and the second has its environment in place.
-func TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo(t *testing.T) {
-	c := asFreezer(t, `store=~/.cache/uv; mkdir -p $store/{a/fast,b/one-1.dist-info} $packages/fast ~/{common,results} ~/env/{conda-meta,condabin,pkgs/p,envs/e} src
-edit() { echo "version = $1" | tee $store/{a/fast/__init__,b/one}.py ~/env/{pkgs/p/packed,envs/e/other}.py ~/common/{model,case}.py >src/own.py; echo $1 | tee ~/results/n $store/a/fast/n >~/common/n; }
+func TestInstalledFilesThatSymlinksLeadToAreFrozenToo(t *testing.T) {
+	c := asFreezer(t, `store=~/.cache/uv; mkdir -p $store/{a/fast,b/one-1.dist-info} $packages/fast ~/results ~/env/{conda-meta,condabin,pkgs/{p/p-1.dist-info,q/other}} $packages/other src
+edit() { echo "version = $1" | tee $store/{a/fast/__init__,b/one}.py ~/env/pkgs/{p/packed,q/other/__init__}.py >src/own.py; echo $1 | tee ~/results/n >$store/a/fast/n; }
 edit 1; ln -s $store/a/fast/* $packages/fast; ln -s $store/b/one.py ~/env/pkgs/p/packed.py $PWD/src/own.py $packages
-echo 'import model; print(model.version)' >~/common/fit.py; ln -s ~/common/{fit,case}.py ~/env/envs/e/other.py ~/results .
+ln -s ~/env/pkgs/q/other/* $packages/other; ln -s ~/results .
 cat >train.py <<'END'
-import os, fast, one, packed, other, own, case
+import os, fast, one, packed, other, own
 here = os.path.dirname(__file__)
-print(*(m.version for m in (fast, one, packed, other, own, case)), *(open(d + "/n").read().strip() for d in (fast.__path__[0], here + "/results", here + "/../common")))
+print(*(m.version for m in (fast, one, packed, other, own)), *(open(d + "/n").read().strip() for d in (fast.__path__[0], here + "/results")))
 END
-held a --software . <<<'try -- srun python train.py; try -- srun python fit.py; try --path ~/common/case.py -- srun python train.py'
+held a --software . <<<'try -- srun python train.py; try --path ~/env/pkgs/p/packed.py -- srun python train.py'
 SBATCH=--exclusive held b --software . <<'END'
 try -- srun python train.py
 try -- srun --chdir={treecache}$PWD sh -c '~/env/bin/python -I -c "import fast, own; print(fast.version, own.version)"'
 END
 edit 22; rm -r $store
 release`, "treecache", "shared-nodes")
-	const all = "1 1 1 1 1 1 1 22 22\n"
-	assert.Equal(t, all+"1\n1 1 1 1 1 22 1 22 22\n"+all+"1 1\n", c.stdout, c.stderr)
+	const all = "1 1 1 1 1 1 22\n"
+	assert.Equal(t, all+"1 1 22 1 1 1 22\n"+all+"1 1\n", c.stdout, c.stderr)
 	assert.Equal(t, 2, strings.Count(c.stderr, "NOT frozen"), "only the results are named: %s", c.stderr)
 }
 
@@ -133,10 +133,23 @@ release`, "treecache", "shared-nodes")
 	}
 }
 
+// Job a runs a live project that the environment links into. Jobs b and c run a linked script, whose module becomes a package.
+func TestALinkedPythonFileRunsInOneVersionWithItsNeighbours(t *testing.T) {
+	c := asFreezer(t, `mkdir tools ~/{common,exp}; touch tools/plot.py; ln -s $PWD/tools/plot.py ~/env/bin/plot; ln -s ~/common/fit.py ~/exp
+edit() { echo "from tools import metrics; print($1, metrics.v)" >train.py; echo "import model; print($1, model.v)" >~/common/fit.py; echo "v = $1" | tee tools/metrics.py >~/common/model.py; }
+edit 1; held a <<<'try --software . -- srun python train.py'
+(cd ~/exp; job='try -- srun python fit.py'; held b --software . <<<$job; held c --software . --software ~/common <<<$job)
+edit 22; mkdir ~/common/model; mv ~/common/model{,/__init__}.py
+release`, "treecache", "shared-nodes")
+	assert.Equal(t, "22 22\n22 22\n1 1\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "add --software /shared/fs/me/code/tools\n")
+	assert.Contains(t, c.stderr, "add --software /shared/fs/me/common\n")
+}
+
 func TestWithNoInstallationAFrozenSymlinkInPlaceLeadsToFrozenCodeOrToStorage(t *testing.T) {
 	c := asFreezer(t, `mkdir src ~/{common,runs}; echo 'v = 1' >~/common/lab.py; touch ~/runs/plot.py; ln -s ~/common/lab.py ~/runs src
 echo 'import os, lab; open(os.path.dirname(__file__) + "/runs/new", "w"); print(lab.v)' >src/train.py
-held a --software src <<<'try --in-place src -- srun python src/train.py'
+held a --software src --software ~/common <<<'try --in-place src -- srun python src/train.py'
 echo 'v = 22' >~/common/lab.py; release; ls ~/runs/new`)
 	assert.Equal(t, "1\n", c.stdout, c.stderr)
 }

@@ -30,17 +30,16 @@ Links to data and output are common, and these often hold a `download.sh` or a c
 | 2b59af1c: save a directory whole if it has code near its top | It [froze checkpoints](bugs/frozen-link-freezes-results.md) and [named input](bugs/frozen-link-hides-named-input.md), and [a growing log stopped the submission](bugs/frozen-link-to-output-blocks-submit.md). |
 | 4058b85b: save only its code, and lay that over the live directory | The result was a directory that storage never had. [Removed runs came back](bugs/linked-results-list-removed-runs.md), [moved data looked missing](bugs/moved-linked-data-looks-missing.md), and [results could not be written](bugs/linked-output-with-script-is-read-only.md). |
 | 97ab80f4: save it only if it is a package, or if the link is in an environment. Save any linked file of code, and follow a script's import lines | It [froze a database](bugs/env-link-freezes-database.md), and half of [a program](bugs/linked-program-meets-newer-library.md) or [a tool](bugs/linked-command-runs-mixed-versions.md). Five more finds followed. |
-| **save no directory, and a file only with all that it can load. Name the rest** | **Kept.** |
+| 8ac0846c: save installed files, and the modules of a directory that has only Python and no subdirectory | It [froze a subpackage of a live project](bugs/env-link-freezes-part-of-live-project.md), and [a later package won over a frozen module](bugs/linked-module-loses-to-new-package.md). |
+| **save only installed files. Name the rest** | **Kept.** |
 
-The earlier designs asked whether a target looks like code, and so each mistake froze data or half a program. This one asks whether all of it is known, and a mistake leaves it live, as at a7cbcbe9, with a message. Two kinds of file pass:
+The earlier designs asked whether a target looks like code, and so each mistake froze data or half a program. This one asks whether all of it is known, and a mistake leaves it live, as at a7cbcbe9, with a message. Only a file that an installer has linked into `site-packages` passes. It has the same path in the installer's store, and Python finds its neighbours beside the link.
 
-- **A file that an installer has linked into `site-packages`.** It has the same path in the installer's store, and Python finds its neighbours beside the link.
-- **A module in a directory of plain modules.** That has no subdirectory and no other kind of code, and no module names `__file__` or `sys.path`. All its modules are saved, so computed imports are covered, and no import line is read.
+To narrow the rule for plain modules was not built. It would have to hide new live names beside them, and to know which live code imports them, which nothing shows at the submission.
 
 To freeze no target at all would be plainer still. But `uv cache clean` then [empties a frozen venv](bugs/frozen-links-lead-to-live-packages.md).
 
-It costs a flag: a linked package is live again unless `--software` names it. By the prefix alone, a frozen symlink now counts as a way into such a directory, so the flag is enough.
-A module that loads code from a full path in its own text is still frozen without that code, as any frozen script is.
+It costs a flag: a linked package, module or script is live again unless `--software` names it. By the prefix alone, a frozen symlink now counts as a way into such a directory, so the flag is enough.
 
 ## RPATHs
 

@@ -10,4 +10,4 @@ Case: `frozen-links-lead-to-live-packages`. Status: fixed.
 
 **Fix.** The code that their links lead to [is saved too](../outline.md#symlinks).
 
-**Test.** `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo`.
+**Test.** `TestInstalledFilesThatSymlinksLeadToAreFrozenToo`.

@@ -8,6 +8,6 @@ Case: `linked-command-runs-mixed-versions`. Status: fixed.
 
 **Cause.** Imports were followed only from the links in the user's code.
 
-**Fix.** By [the rule for symlinks](../outline.md#symlinks), a script is frozen with all modules beside it, or is live, wherever the link lies.
+**Fix.** By [the rule for symlinks](../outline.md#symlinks), a linked script is live with its modules, wherever the link lies.
 
-**Test.** `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo` and `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`.
+**Test.** `TestALinkedPythonFileRunsInOneVersionWithItsNeighbours` and `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`.

@@ -10,4 +10,4 @@ Case: `linked-file-named-as-input-stays-frozen`. Status: fixed.
 
 **Fix.** By [the rule for symlinks](../outline.md#symlinks) such a file is not saved. The launch also leaves out linked code that the job names as input.
 
-**Test.** `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo` and `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`.
+**Test.** `TestInstalledFilesThatSymlinksLeadToAreFrozenToo` and `TestAllElseThatSymlinksLeadToIsWhollyLiveAndNamed`.

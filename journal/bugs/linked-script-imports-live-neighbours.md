@@ -8,6 +8,6 @@ Case: `linked-script-imports-live-neighbours`. Status: fixed.
 
 **Cause.** Python searches the directory of the script's real path, and only the script was saved.
 
-**Fix.** The script is saved [with all modules beside it, or not at all](../outline.md#symlinks).
+**Fix.** The script [stays live with its modules](../outline.md#symlinks), and `submit` names the flag that freezes both.
 
-**Test.** `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo`.
+**Test.** `TestALinkedPythonFileRunsInOneVersionWithItsNeighbours`.

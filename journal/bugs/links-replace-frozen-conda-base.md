@@ -10,4 +10,4 @@ Case: `links-replace-frozen-conda-base`. Status: fixed.
 
 **Fix.** Targets are never gathered in a directory that holds a frozen one.
 
-**Test.** `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo`.
+**Test.** `TestInstalledFilesThatSymlinksLeadToAreFrozenToo`.

@@ -8,6 +8,6 @@ Case: `live-compiled-file-runs-in-frozen-job`. Status: fixed.
 
 **Cause.** A `__pycache__` that changed during the save, or that the user excluded, was served live. Python does not check such a file against its source.
 
-**Fix.** Those directories are absent from the frozen tree, so each rank compiles their modules. The one beside [linked plain modules](../outline.md#symlinks) is still live.
+**Fix.** Those directories are absent from the frozen tree, so each rank compiles their modules.
 
 **Test.** `TestFrozenCodeGetsNoCompiledFileOfALaterVersion`.

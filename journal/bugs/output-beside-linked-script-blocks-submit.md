@@ -8,6 +8,6 @@ Case: `output-beside-linked-script-blocks-submit`. Status: fixed.
 
 **Cause.** The scripts were saved from their common directory, which then had to be at rest.
 
-**Fix.** By [the rule for symlinks](../outline.md#symlinks), modules are saved from their own directory. What changes during its save stays live, and is named.
+**Fix.** By [the rule for symlinks](../outline.md#symlinks), a linked script is not saved, and its directory is named.
 
-**Test.** The case itself, and for the rule `TestInstalledFilesAndPlainModulesThatSymlinksLeadToAreFrozenToo`.
+**Test.** The case itself, and for the rule `TestALinkedPythonFileRunsInOneVersionWithItsNeighbours`.

@@ -12,8 +12,8 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// This file deals with what the frozen trees' symlinks lead to. That is live, unless it is known to be all of
-// a piece of code: the files of installed packages, or a directory's plain modules. See journal/outline.md.
+// This file deals with what the frozen trees' symlinks lead to. That is live, unless it is a file
+// of a package that was installed by symlinks. See journal/outline.md.
 
 // A Part is such code below one directory, to be saved without the rest of that.
 type Part struct {
@@ -59,21 +59,13 @@ func (s *Survey) liveLinks(r Reach) (links []link) {
 
 // Parts returns what can be saved of the symlinks' targets. The caller saves each, and has s read it.
 func (s *Survey) Parts(r Reach) []Part {
-	groups, modules := map[string][]string{}, map[string][]string{}
+	groups := map[string][]string{}
 	for _, l := range s.liveLinks(r) {
-		switch dir := filepath.Dir(l.end); {
-		case !l.mode.IsRegular():
-		case isInstalled(l.path, l.end):
-			if store := s.storeOf(l); store != l.end {
-				groups[store] = append(groups[store], l.end)
-			}
-		case filepath.Ext(l.end) == ".py":
-			if _, known := modules[dir]; !known {
-				modules[dir] = plainModules(dir)
-			}
-			if slices.Contains(modules[dir], l.end) && !job.Holds(dir, r.Excluded...) {
-				groups[l.end] = modules[dir]
-			}
+		if !l.mode.IsRegular() || !isInstalled(l.path, l.end) {
+			continue
+		}
+		if store := s.storeOf(l); store != l.end {
+			groups[store] = append(groups[store], l.end)
 		}
 	}
 	return partsOf(slices.Collect(maps.Values(groups)))
