@@ -299,3 +299,15 @@ These mechanisms are gone, and these checks were of code that has been replaced.
 | [no-gap](no-gap.md) | How do mounts under `/treecache` change hands? | |
 | [changed-behind-silence](changed-behind-silence.md) | What if a file has changed, and a node that may have it is silent? | |
 | [fixes-that-broke](fixes-that-broke.md) | What did testers find in these fixes, and do the promises still hold? | |
+| [promises-and-documents](promises-and-documents.md) | Which promises were weakened or contradicted, and what became of each? | |
+
+## At the limits
+
+| entry | question | gone |
+|---|---|---|
+| [one-hold](one-hold.md) | When may ranks start? | the forecast |
+| [age-spends-no-fetch](age-spends-no-fetch.md) | When is slow work given up? | |
+| [unequal-caches](unequal-caches.md) | Where do replicas go if caches differ in size? | |
+| [full-from-the-start](full-from-the-start.md) | Should a job whose input outgrows its caches count as full at once? | removed |
+| [late-calls](late-calls.md) | Would one clock for each node end the late calls? | removed |
+| [faults-at-full-size](faults-at-full-size.md) | Does the main job outlast its faults on 40 machines? | |

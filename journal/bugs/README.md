@@ -306,7 +306,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-recursive-directory-size`](review-recursive-directory-size.md) | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
 | fixed | [`stress-flat-size-dir-eio`](stress-flat-size-dir-eio.md) | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
 | fixed | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
-| open | [`piece-fetched-before-its-chunk`](piece-fetched-before-its-chunk.md) | Random reads of input that fits can fetch a few bytes twice |
+| fixed | [`piece-fetched-before-its-chunk`](piece-fetched-before-its-chunk.md) | Random reads of input that fits could fetch a few bytes twice |
 | open | [`others-use-up-threads`](others-use-up-threads.md) | The cache process still crashes if processes other than ranks, or ranks in a user namespace, reach the hard `ulimit -u` |
 | open | [`review-launch-changes-directory`](review-launch-changes-directory.md) | A launch changes a directory on storage, and so gives another job `ESTALE` |
 | fixed | [`recovery-long-hold`](recovery-long-hold.md) | `run` gave up on a hold for input that was making progress |
@@ -339,7 +339,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
 | open | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
-| open | [`unheld-job-overloads-storage`](unheld-job-overloads-storage.md) | A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO |
+| fixed | [`unheld-job-overloads-storage`](unheld-job-overloads-storage.md) | A job of under 375 ranks is not held for its input if storage answers stats quickly but reads slowly, and its ranks get EIO |
 | open | [`ranks-part-ways-late`](ranks-part-ways-late.md) | Ranks that start alike, and later all want different files of their software, get `EIO` |
 | fixed | [`scratch-leaves-cache-no-disk`](scratch-leaves-cache-no-disk.md) | A job that had filled most of its disk lost its cache there, though gigabytes were free |
 
@@ -487,13 +487,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`test-job-gets-other-nodes`](test-job-gets-other-nodes.md) | A test failed by chance, since Slurm gave its job other nodes than it meant |
 | fixed | [`ssh-meets-ending-job`](ssh-meets-ending-job.md) | `ssh` to a node that was ending another job could find files missing under `/treecache`. |
 | open | [`readlink-fails-with-changed-target`](../twelfth-independent-check.md#findings) | In an environment, `readlink` of an unchanged symlink gives `ESTALE` once its target has changed |
-| open | [`last-hedge-hides-change`](../twelfth-independent-check.md#findings) | A changed file gave `EIO` and not `ESTALE`, when its last fetch was a hedge. It was seen once, and has no script. |
+| fixed | [`last-hedge-hides-change`](../twelfth-independent-check.md#findings) | A changed file gave `EIO` and not `ESTALE`, when its last fetch was a hedge. |
 | open | [`broken-mount-spends-fetches`](../twelfth-independent-check.md#findings) | A root with a broken mount can spend two fetches, so that one crash then costs a file. It was seen once, and has no script. |
 | open | [`program-adds-working-directory`](program-adds-working-directory.md) | A program that itself adds the working directory to `sys.path` imports live code |
 | limit | [`stored-path-leads-to-siblings-view`](stored-path-leads-to-siblings-view.md) | On a site's shared node, a stored path leads into another job's older view |
 | open | [`flux-script-host-keeps-mount`](flux-kills-lingering-agents.md) | If a Flux script does not call `stop`, its own host keeps a dead mount. `TestACacheEndsWithFluxsScript` shows it on a real Flux. |
 | open | [`down-hosts-delay-end`](walled-host-taken-for-down.md) | A script's end waits up to 10 s for every 512 hosts that are down |
-| open | [`overloaded-errors-outlast-outage`](errors-outlast-outage.md) | After a long outage, a read of what had timed out gives `EIO` at once, until the root has caught up |
+| fixed | [`overloaded-errors-outlast-outage`](errors-outlast-outage.md) | After a long outage, a read of what had timed out gave `EIO` at once, until the root had caught up |
 | open | [`shards-slow-to-pacing-floor`](shards-slow-to-pacing-floor.md) | Shards of small records are fetched one by one if the input outgrows the caches |
 | fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
 | fixed | [`memory-test-spans-a-rest`](memory-test-spans-a-rest.md) | A test of damaged memories failed now and then on a busy machine |
@@ -699,7 +699,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`scale-rack-lost-in-preload-fails-reads`](scale-rack-lost-in-preload-fails-reads.md) | If a rack crashes during a `--path` preload, ranks are let go as if nothing was lost, and get EIO on healthy nodes |
 | fixed | [`review-small-files-starve-large-read`](review-small-files-starve-large-read.md) | While some hundreds of readers keep reading small files, a read of any file over 1 MiB never gets its turn at storage, and gives EIO |
 | fixed | [`review-hung-prefetches-block-healthy-files`](review-hung-prefetches-block-healthy-files.md) | Once 64 prefetches hang on files that no rank wants, the root fetches nothing more from that file system, and healthy files give EIO |
-| open | [`directories-never-freed`](directories-never-freed.md) | The root node keeps about a kilobyte for each live sample with a directory of its own, for good, so such a data set can run the job out of memory |
+| open | [`directories-never-freed`](directories-never-freed.md) | The root node keeps some hundreds of bytes for each live sample with a directory of its own, for good, so millions can run the job out of RAM |
 | fixed | [`review-storage-calls-exceeded`](review-storage-calls-exceeded.md) | The root makes more calls at once than `--storage-calls` allows |
 
 ### Input runs out of fetches
@@ -709,7 +709,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`input-shuffled-epochs-lose-input-that-fits`](input-shuffled-epochs-lose-input-that-fits.md) | Shuffled epochs over input that fits the caches use up its fetches, and then give EIO |
 | fixed | [`history-shuffled-epochs-fail-though-input-fits`](history-shuffled-epochs-fail-though-input-fits.md) | Shuffled epochs over input that fits in half of the caches give EIO by the second to fourth epoch, with no fault |
 | fixed | [`input-mid-size-files-that-fit-are-lost`](input-mid-size-files-that-fit-are-lost.md) | Files of a few hundred KB that fit the caches lose their only copies, and give EIO in a later epoch |
-| open | [`history-small-caches-lose-midsize-files`](history-small-caches-lose-midsize-files.md) | Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO |
+| fixed | [`history-small-caches-lose-midsize-files`](history-small-caches-lose-midsize-files.md) | Files of 600 kB that took 55% of small caches were fetched again |
 | fixed | [`memory-snapshot-chunks-crowd-out-input`](memory-snapshot-chunks-crowd-out-input.md) | A centre's snapshot makes a job fail with `EIO` on its input, though all that the job reads takes 40% of its caches |
 | fixed | [`input-one-shuffled-pass-of-large-records-fails`](input-one-shuffled-pass-of-large-records-fails.md) | A single shuffled pass by `pread` over records of just over 1 MiB gives EIO |
 | fixed | [`history-one-mapped-shuffled-pass-fails`](history-one-mapped-shuffled-pass-fails.md) | One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault |
@@ -721,7 +721,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`input-full-disks-fail-one-pass`](input-full-disks-fail-one-pass.md) | When the job fills its nodes' local disks, one pass in order over the input gives EIO |
 | fixed | [`front-hard-links-share-fetch-limit`](front-hard-links-share-fetch-limit.md) | A single pass over large input fails with `EIO` if a file has four hard links in it |
 | fixed | [`input-second-shuffled-pass-fails`](input-second-shuffled-pass-fails.md) | The second shuffled pass over large input fails, though the launch says that three are allowed |
-| open | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
+| fixed | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | With small caches, the root stood still in a second shuffled pass |
 | open | [`input-third-pass-leaves-slow-node-behind`](input-third-pass-leaves-slow-node-behind.md) | In the third pass over large input, nodes that read a little slower get EIO |
 | open | [`input-slow-link-in-last-pass-stalls-job`](input-slow-link-in-last-pass-stalls-job.md) | In the last allowed pass, one standby with a slow link stalls the whole job, and healthy nodes get EIO |
 | fixed | [`late-reader-loses-last-fetch`](late-reader-loses-last-fetch.md) | In a third pass, a rank that reads all files' headers before their bodies gets `EIO` for many of them, with no fault |
@@ -734,7 +734,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`history-denied-root-keeps-lead`](history-denied-root-keeps-lead.md) | A root that alone is denied its reads keeps the lead though hedge after hedge succeeds, so ranks on healthy nodes get EIO |
 | fixed | [`history-broken-root-stays-on-busy-storage`](history-broken-root-stays-on-busy-storage.md) | On storage that takes over half a second for a call, a root whose own mount has failed never hands over, and healthy nodes get EIO |
 | fixed | [`review-dead-unused-mount-stops-handover`](review-dead-unused-mount-stops-handover.md) | While an unused file system on `PATH` is down, the root never hands over or hedges, so its own bad mount gives EIO on every node |
-| open | `remounted-root-calls-stay-stuck` | In a job of one node, a directory whose lookup met a hung mount keeps giving `EIO` after storage is mounted afresh |
+| fixed | [`remounted-root-calls-stay-stuck`](remounted-root-calls-stay-stuck.md) | A name whose lookup met a hung mount kept giving `EIO` after storage was mounted afresh |
 | fixed | [`history-survivors-miss-each-others-copies`](history-survivors-miss-each-others-copies.md) | With most nodes down, a rank gets EIO for files that a node beside it has cached |
 | fixed | [`wiped-nodes-forget-ledger`](wiped-nodes-forget-ledger.md) | If the job file's directory cannot be reached, nodes that are wiped and restarted fetch the same file again without limit |
 | fixed | [`rebooted-nodes-never-refuse`](rebooted-nodes-never-refuse.md) | After all nodes reboot, only some say "plan a new job", and the others wait with no end |
@@ -818,7 +818,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core-case-twin-miss-gives-estale`](core-case-twin-miss-gives-estale.md) | After an editor saved `Makefile`, the missing name `makefile` gave `ESTALE` |
 | fixed | [`core-directory-replaced-by-link-gives-eio`](core-directory-replaced-by-link-gives-eio.md) | On FUSE, files below a directory that gave way to a symlink gave `EIO` after 10 s |
 | fixed | [`core-earlier-calls-use-up-deadline`](core-earlier-calls-use-up-deadline.md) | On slow storage, a rank that went down a tree got `EIO` from a call that had waited only 3 s |
-| open | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
+| fixed | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
 | fixed | [`core-listing-above-mounts-omits-links`](core-listing-above-mounts-omits-links.md) | On several machines, the listing of a local directory above storage lacked its symlinks into storage |
 | fixed | [`core-local-denial-is-kept`](core-local-denial-is-kept.md) | On a local disk, a wrong denial of one second lasted for the rest of the job |
 | fixed | [`core-long-deadline-delays-retry`](core-long-deadline-delays-retry.md) | With a long `--deadline`, a storage error of one second stalled a read for minutes |
@@ -860,10 +860,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
 | open | [`step-zero-misses-signal`](step-zero-misses-signal.md) | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
-| open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages |
+| open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | On a starved machine, while storage stalls, a read can take 32 s if other ranks have announced many thousands of single pages |
 | fixed | [`chmod-above-snapshot-fails-job`](chmod-above-snapshot-fails-job.md) | On FUSE, a `chmod` above a snapshot's file failed the jobs that read it |
 | fixed | [`copied-results-look-like-a-move`](copied-results-look-like-a-move.md) | On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE` |
-| open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
+| open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Ranks that map their input from busy storage with `MAP_POPULATE` are killed, though they are making progress |
 | fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
 | fixed | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
 | fixed | [`listed-huge-directory-hides-name`](listed-huge-directory-hides-name.md) | Once a huge directory had been listed, a name that storage has and does not list was "not found" |
@@ -873,7 +873,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | limit | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
 | fixed | [`core-long-name-is-skipped`](core-long-name-is-skipped.md) | A file whose name had over 255 bytes was listed but silently skipped |
 | fixed | [`core-manifest-check-spends-fetches`](core-manifest-check-spends-fetches.md) | In a huge directory that ranks do not list, `stat` on four nodes uses up the input's fetches, and its first read fails |
-| open | [`core-new-root-with-other-mounts-fails`](core-new-root-with-other-mounts-fails.md) | A new root node that mounts storage at another level gives EIO for unchanged files on healthy nodes |
+| fixed | [`core-new-root-with-other-mounts-fails`](core-new-root-with-other-mounts-fails.md) | A new root node that mounted storage higher up gave `EIO` for unchanged files |
 | open | [`core-other-address-drops-pins`](core-other-address-drops-pins.md) | If the planner mounts storage by another address than the nodes, one new file makes a directory of `--path` give ESTALE |
 | fixed | [`core-other-mount-point-drops-clock-lag`](core-other-mount-point-drops-clock-lag.md) | If nodes mounted storage at another level than the planner, its clock's lag was dropped |
 | refused | [`core-output-on-union-fails-subdirectories`](core-output-on-union-fails-subdirectories.md) | On mergerfs, a job's own output in its working directory makes unchanged subdirectories give ESTALE |
@@ -1012,7 +1012,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`hold-estimate-multiplied`](hold-estimate-multiplied.md) | A held launch told the user to expect 30 minutes, for a wait of 3.5 |
 | open | [`runs-slow-link-bound-hold`](runs-slow-link-bound-hold.md) | Runs of 16 chunks lengthen a hold that the readers' links limit. It has no script, since only a timing shows it |
 | open | [`reports-julia-session-kills-job`](reports-julia-session-kills-job.md) | Loading a Julia package outside the job kills a rank that loads it later |
-| open | [`reports-scattered-reads-multiply`](reports-scattered-reads-multiply.md) | Small scattered reads of input that outgrows the caches cost storage over four times its own operations |
+| fixed | [`reports-scattered-reads-multiply`](reports-scattered-reads-multiply.md) | Short scattered reads of large input cost storage over four operations each |
 | limit | [`reports-prefix-misses-saved-index`](reports-prefix-misses-saved-index.md) | Under the prefix, cfgrib scans its file at each open. It has no script, which would need cfgrib |
 | fixed | [`gates-out-of-order-earn-too-much`](gates-out-of-order-earn-too-much.md) | Gates in another order fetched unused files, and kept the old trace |
 | open | [`trace-fetches-unused-large-files`](trace-fetches-unused-large-files.md) | A launch that reads a few of its trace's large files costs storage over five times its own operations |
@@ -1025,54 +1025,60 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | | case | bug |
 |---|---|---|
 | open | [`first-lock-needs-storage`](first-lock-needs-storage.md) | The first lock on any other cached file needs storage |
-| open | [`readers-lock-is-not-shown`](readers-lock-is-not-shown.md) | `F_GETLK` does not show another reader's lock |
 | open | [`editable-project-cannot-write-results`](editable-project-cannot-write-results.md) | A frozen editable project cannot write to results that it finds from its package |
 | open | [`rebuilt-venv-kills-frozen-job`](rebuilt-venv-kills-frozen-job.md) | At a site, making the venv anew kills a running frozen job |
 | open | [`small-address-limit-kills-srun`](small-address-limit-kills-srun.md) | At a site, every `srun` is killed in a job with little address space |
-| open | [`pipe-in-place-kills-ranks`](pipe-in-place-kills-ranks.md) | Two ranks can no longer meet at a named pipe in a directory that is in place |
 | open | [`deep-linked-code-runs-live`](deep-linked-code-runs-live.md) | Code in a linked directory that is no package runs live |
 | open | [`frozen-library-by-search-path-kills-job`](frozen-library-by-search-path-kills-job.md) | An upgrade fails a frozen job that would have loaded the frozen library |
 | open | [`cache-shares-unseen-quota`](cache-shares-unseen-quota.md) | Under a quota that the cache has not run into, the job's output can be refused |
-| open | [`hidden-process-cannot-write-through-link`](hidden-process-cannot-write-through-link.md) | A program that `/proc` hides cannot write through a symlink in a directory that is in place |
-| open | [`pids-max-crashes-cache`](pids-max-crashes-cache.md) | The cache crashes when ranks use up the control group's `pids.max` |
 | open | [`frozen-script-on-shared-node-runs-live`](frozen-script-on-shared-node-runs-live.md) | On a site's shared nodes, a frozen job reads live code under `/treecache` if no `srun` names it |
-| open | [`dropped-ssh-fails-later-tasks`](dropped-ssh-fails-later-tasks.md) | After a host's `ssh` has dropped, each later `run` there waits 30 s and fails |
-| open | [`hold-fooled-by-small-files`](hold-fooled-by-small-files.md) | If the input's first files are small, a large job is not held for its large ones, and ranks get EIO |
-| open | [`small-files-first-end-hold`](small-files-first-end-hold.md) | If named input has a few hundred small files above its large ones, the hold ends at once, and ranks get EIO |
-| open | [`hold-ends-at-once-for-large-file`](hold-ends-at-once-for-large-file.md) | If the input is a few large files that just outgrow the caches, nothing is preloaded, and a large job's ranks get EIO |
-| open | [`large-file-over-caches-not-held`](large-file-over-caches-not-held.md) | A large job is not held at all if its input is one file a little larger than the caches keep, and its ranks get EIO |
-| open | [`new-root-ends-hold-early`](new-root-ends-hold-early.md) | If the root node is paused during the hold for small files, the new root node ends the hold at once, and healthy nodes get EIO |
-| open | [`root-restart-in-waves-starts-all`](root-restart-in-waves-starts-all.md) | If the root node's cache process is killed during a wave, all other nodes start their ranks at once, and get EIO |
-| open | [`waves-pile-up`](waves-pile-up.md) | Each wave is let start while those before it still fill storage, so ranks that load in their own orders get EIO |
-| open | [`remembered-launch-has-no-waves`](remembered-launch-has-no-waves.md) | A large launch whose memory lacks most of its software has no waves, and ranks get EIO |
-| open | [`preload-refuses-sparse-input`](preload-refuses-sparse-input.md) | `--preload` refuses a sparse file whose data fits the caches many times over |
-| open | [`hung-subdirectory-fails-held-job`](hung-subdirectory-fails-held-job.md) | One hung directory below `--path`, which no rank wants, keeps a large job from starting, and then fails it |
-| open | [`brief-outage-benches-all-readers`](brief-outage-benches-all-readers.md) | With `--readers`, a few seconds of storage errors bench every reader for a minute, and a held job's ranks get EIO |
-| open | [`announced-records-on-disk-give-eio`](announced-records-on-disk-give-eio.md) | Announced records of input that is all cached on a healthy disk are fetched from storage again, and then give `EIO` |
-| open | [`full-link-fetches-twice`](full-link-fetches-twice.md) | On equal slow links, the root node takes its own queue for stuck reads, so storage serves chunks twice though nothing fails |
-| open | [`slow-storage-makes-readers-fetch-twice`](slow-storage-makes-readers-fetch-twice.md) | On slow storage, healthy readers are taken for failed, and their chunks are fetched twice |
-| open | [`checkpoint-makes-input-fetched-again`](checkpoint-makes-input-fetched-again.md) | One checkpoint that the job writes to the local disk makes storage serve half of the input again |
-| open | [`lost-rack-overfills-far-replicas`](lost-rack-overfills-far-replicas.md) | After a rack is lost, input that fits the remaining caches uses up its fetches, and healthy nodes get EIO |
-| open | [`unequal-caches-overflow`](unequal-caches-overflow.md) | If a few nodes have most of the cache space, input that fits is fetched three times, and then gives EIO |
-| open | [`shuffled-pass-floods-network`](shuffled-pass-floods-network.md) | One shuffled pass over input that outgrows the caches sends 30 times the input between nodes, and takes a core on each |
-| open | [`each-pause-leaks-memory`](each-pause-leaks-memory.md) | Each brief pause of one node costs the other nodes' cache processes memory for good, in proportion to the items that they keep |
-| open | [`announced-records-run-job-out-of-ram`](announced-records-run-job-out-of-ram.md) | A rank that announces 80 MB of records with `WILLNEED` swells the mount process by 200 MiB or more, and is killed at the job's limit |
-| open | [`record-calls-healthy-node-down`](record-calls-healthy-node-down.md) | A centre's record of a healthy job often says that nodes were down, and lacks all that their ranks read |
-| open | [`report-denies-use-after-late-restart`](report-denies-use-after-late-restart.md) | If the mount process is killed as the ranks end, the report says that the cache "did NOT serve this job", though it served all of it |
-| open | [`status-fails-after-upgrade`](status-fails-after-upgrade.md) | After an upgrade, `treecache status` says that a healthy cache does not answer |
-| open | [`salloc-on-other-cluster-is-refused`](salloc-on-other-cluster-is-refused.md) | Under `salloc --clusters=OTHER`, plain `srun` works, but `treecache run -- srun` fails with "Invalid job id" |
-| open | [`remote-shell-keeps-quotes`](remote-shell-keeps-quotes.md) | A quoted option in site.conf's `remote-shell` passes `doctor`, and fails every launch that uses it |
-| open | [`core-killed-mount-process-eio-exits-0`](core-killed-mount-process-eio-exits-0.md) | A mount process that is killed in mid-copy gives a rank EIO, and the job exits 0 |
-| open | [`editable-project-with-test-py-refused`](editable-project-with-test-py-refused.md) | A frozen `pip install -e .` project with a `test.py`, or beside a second editable project, is refused when its job starts |
-| open | [`preload-keeps-passing-lock`](preload-keeps-passing-lock.md) | A lock that is held only while `--preload` passes makes an unchanged SQLite database unusable for the job |
 | open | [`root-lost-after-hold-gives-eio`](root-lost-after-hold-gives-eio.md) | On slow links, losing the root node just after the hold gives EIO on healthy nodes |
-| open | [`status-hangs-if-first-node-is-down`](status-hangs-if-first-node-is-down.md) | `status --job` hangs if the job's first node is down |
 | open | [`wrapper-refused-for-unused-variable`](wrapper-refused-for-unused-variable.md) | By the prefix alone, any shell rank is refused if an exported variable names the data set, even with `{treecache}$DATA` |
+| open | [`lock-follows-its-descriptor`](lock-follows-its-descriptor.md) | `F_GETLK` goes by the descriptor that took a lock |
+| open | [`pipe-in-place-refused-at-site`](pipe-in-place-refused-at-site.md) | At a site, before Linux 5.12 or with `O_NOFOLLOW`, a pipe in place cannot be opened |
+| open | [`small-cut-gives-new-size`](small-cut-gives-new-size.md) | A file that is being truncated is served at its new size, if the cut frees under 4 MiB |
+| open | [`large-hung-file-fails-held-job`](large-hung-file-fails-held-job.md) | One large file that hangs below `--path` keeps a large job from starting |
+| open | [`bound-in-place-link-dangles`](bound-in-place-link-dangles.md) | Through a container's bind of a directory in place, a symlink gains the prefix, so a copy of it dangles |
 
 ### Ended
 
 | | case | bug |
 |---|---|---|
+| fixed | [`slow-disk-stalls-whole-job`](slow-disk-stalls-whole-job.md) | A disk that crawled on the root node stalled the whole job |
+| fixed | [`readers-lock-is-not-shown`](readers-lock-is-not-shown.md) | `F_GETLK` did not show another reader's lock |
+| fixed | [`pipe-in-place-kills-ranks`](pipe-in-place-kills-ranks.md) | Two ranks could not meet at a named pipe in a directory in place |
+| fixed | [`hidden-process-cannot-write-through-link`](hidden-process-cannot-write-through-link.md) | A program that `/proc` hides could not write through a symlink in place |
+| fixed | [`pids-max-crashes-cache`](pids-max-crashes-cache.md) | The cache crashed when ranks used up the control group's `pids.max` |
+| fixed | [`dropped-ssh-fails-later-tasks`](dropped-ssh-fails-later-tasks.md) | After a host's `ssh` had dropped, each later `run` there waited 30 s and failed |
+| fixed | [`hold-fooled-by-small-files`](hold-fooled-by-small-files.md) | If the input's first files are small, a large job is not held for its large ones, and ranks get EIO |
+| fixed | [`small-files-first-end-hold`](small-files-first-end-hold.md) | If named input has a few hundred small files above its large ones, the hold ends at once, and ranks get EIO |
+| fixed | [`hold-ends-at-once-for-large-file`](hold-ends-at-once-for-large-file.md) | If the input is a few large files that just outgrow the caches, nothing is preloaded, and a large job's ranks get EIO |
+| fixed | [`large-file-over-caches-not-held`](large-file-over-caches-not-held.md) | A large job is not held at all if its input is one file a little larger than the caches keep, and its ranks get EIO |
+| fixed | [`new-root-ends-hold-early`](new-root-ends-hold-early.md) | If the root node is paused during the hold for small files, the new root node ends the hold at once, and healthy nodes get EIO |
+| fixed | [`root-restart-in-waves-starts-all`](root-restart-in-waves-starts-all.md) | If the root node's cache process is killed during a wave, all other nodes start their ranks at once, and get EIO |
+| fixed | [`waves-pile-up`](waves-pile-up.md) | Each wave is let start while those before it still fill storage, so ranks that load in their own orders get EIO |
+| fixed | [`remembered-launch-has-no-waves`](remembered-launch-has-no-waves.md) | A large launch whose memory lacks most of its software has no waves, and ranks get EIO |
+| fixed | [`preload-refuses-sparse-input`](preload-refuses-sparse-input.md) | `--preload` refuses a sparse file whose data fits the caches many times over |
+| fixed | [`hung-subdirectory-fails-held-job`](hung-subdirectory-fails-held-job.md) | One hung directory below `--path`, which no rank wants, keeps a large job from starting, and then fails it |
+| fixed | [`brief-outage-benches-all-readers`](brief-outage-benches-all-readers.md) | A few seconds of errors from storage benched every reader for a minute |
+| fixed | [`announced-records-on-disk-give-eio`](announced-records-on-disk-give-eio.md) | Loads that queued for a healthy disk were fetched again, and then gave `EIO` |
+| fixed | [`full-link-fetches-twice`](full-link-fetches-twice.md) | The root took reads that waited on its full link for stuck |
+| fixed | [`slow-storage-makes-readers-fetch-twice`](slow-storage-makes-readers-fetch-twice.md) | On slow storage, healthy readers were taken for failed |
+| fixed | [`checkpoint-makes-input-fetched-again`](checkpoint-makes-input-fetched-again.md) | A checkpoint on the local disk had storage serve input again |
+| fixed | [`lost-rack-overfills-far-replicas`](lost-rack-overfills-far-replicas.md) | After a rack was lost, input that fitted the remaining caches gave EIO |
+| fixed | [`unequal-caches-overflow`](unequal-caches-overflow.md) | If a few nodes had most of the cache space, input that fitted gave EIO |
+| fixed | [`shuffled-pass-floods-network`](shuffled-pass-floods-network.md) | One shuffled pass over large input sent 30 times the input between nodes |
+| fixed | [`each-pause-leaks-memory`](each-pause-leaks-memory.md) | Each pause of one node cost the others memory for good |
+| fixed | [`announced-records-run-job-out-of-ram`](announced-records-run-job-out-of-ram.md) | A rank that announced 80 MB of records with `WILLNEED` was killed at the job's limit on RAM |
+| fixed | [`record-calls-healthy-node-down`](record-calls-healthy-node-down.md) | A centre's record of a healthy job often said that nodes were down |
+| fixed | [`report-denies-use-after-late-restart`](report-denies-use-after-late-restart.md) | If the mount process was killed as the ranks ended, the report said that the cache "did NOT serve this job" |
+| fixed | [`status-fails-after-upgrade`](status-fails-after-upgrade.md) | After an upgrade, `treecache status` said that a healthy cache does not answer |
+| fixed | [`salloc-on-other-cluster-is-refused`](salloc-on-other-cluster-is-refused.md) | Under `salloc --clusters=OTHER`, `treecache run -- srun` failed with "Invalid job id" |
+| fixed | [`remote-shell-keeps-quotes`](remote-shell-keeps-quotes.md) | A quoted option in site.conf's `remote-shell` failed every launch that used it |
+| fixed | [`core-killed-mount-process-eio-exits-0`](core-killed-mount-process-eio-exits-0.md) | A mount process that was killed in mid-copy gave a rank EIO, and the job exited 0 |
+| fixed | [`editable-project-with-test-py-refused`](editable-project-with-test-py-refused.md) | A frozen `pip install -e .` project with a `test.py`, or beside a second editable project, is refused when its job starts |
+| fixed | [`preload-keeps-passing-lock`](preload-keeps-passing-lock.md) | A lock that was held only during a preload made an unchanged database unusable |
+| fixed | [`status-hangs-if-first-node-is-down`](status-hangs-if-first-node-is-down.md) | `status --job` hung if the job's first node was down |
 | fixed | [`beegfs-files-never-count-as-unchanged`](beegfs-files-never-count-as-unchanged.md) | On BeeGFS, files that were written in place never counted as unchanged |
 | fixed | [`core-fifo-hangs-and-takes-writes`](core-fifo-hangs-and-takes-writes.md) | A named pipe in the cache hung its reader, and lost what was written |
 | fixed | [`evicted-memory-unsecures-environment`](evicted-memory-unsecures-environment.md) | A secured job lost that protection with its launch memory |
@@ -1228,3 +1234,56 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`pattern-argument-refuses-launch`](pattern-argument-refuses-launch.md) | A pattern such as `*/*.jpg` refused a launch beside a saved venv |
 | fixed | [`mpirun-subset-of-hostfile-refused`](mpirun-subset-of-hostfile-refused.md) | `mpirun -H` was refused for the other machines of its host file |
 | refused | [`tilde-or-url-argument-reads-live`](tilde-or-url-argument-reads-live.md) | By the prefix alone, `--data=~/data/f`, a URL or JSON read live storage |
+| fixed | [`bound-prefix-link-writes-storage`](bound-prefix-link-writes-storage.md) | Through a container's bind of the prefix, a symlink in place read live bytes and overwrote storage |
+| fixed | [`unknown-call-leaves-prefix-by-link`](unknown-call-leaves-prefix-by-link.md) | A 32-bit `openat` left the prefix by a symlink in place |
+| fixed | [`pipe-in-place-splits-in-two`](pipe-in-place-splits-in-two.md) | A named pipe in place was two pipes if `/proc` hid one end, which now gets `EIO` |
+| fixed | [`cp-skips-pipe-in-place`](cp-skips-pipe-in-place.md) | `cp` of a named pipe in place said that it had been replaced |
+| fixed | [`lock-sweep-passes-deadline`](lock-sweep-passes-deadline.md) | One `fcntl` lock took over 30 s |
+| fixed | [`failed-page-prefetch-fails-job`](failed-page-prefetch-fails-job.md) | A failed or stalled prefetch of one page failed the job |
+| fixed | [`aio-read-is-cut-short`](aio-read-is-cut-short.md) | A read by AIO or a 32-bit program gave its first bytes and no error |
+| fixed | [`filled-empty-file-grants-lock`](filled-empty-file-grants-lock.md) | A shared lock was granted on an empty file that had since been written |
+| fixed | [`securing-waits-anew-for-each-root`](securing-waits-anew-for-each-root.md) | Each new root waited the whole `--secure-after` again |
+| fixed | [`securing-ends-when-caches-shrink`](securing-ends-when-caches-shrink.md) | Securing ended for good once the job had fetched more than its caches keep |
+| fixed | [`securing-waits-for-one-tree`](securing-waits-for-one-tree.md) | One failing directory kept every environment from being secured |
+| fixed | [`linked-program-meets-newer-library`](linked-program-meets-newer-library.md) | A frozen job ran a linked program's old binary with its new library |
+| fixed | [`linked-command-runs-mixed-versions`](linked-command-runs-mixed-versions.md) | A tool that was linked into an environment's `bin` ran its old script with its new modules |
+| fixed | [`linked-code-overrides-snapshot`](linked-code-overrides-snapshot.md) | In a frozen job, `--snapshot` served a mixture of the saved version and a later one |
+| fixed | [`linked-file-named-as-input-stays-frozen`](linked-file-named-as-input-stays-frozen.md) | Input that `--path` named was that of the submission, if the environment linked to it |
+| fixed | [`env-link-freezes-database`](env-link-freezes-database.md) | Plain `treecache submit` froze a data set that the environment linked to |
+| fixed | [`links-replace-frozen-conda-base`](links-replace-frozen-conda-base.md) | Links into conda's `envs` and `pkgs` replaced the frozen base with an almost empty snapshot |
+| fixed | [`output-beside-linked-script-blocks-submit`](output-beside-linked-script-blocks-submit.md) | `submit` failed if jobs wrote output in a directory above two linked scripts |
+| fixed | [`link-into-unlistable-directory-blocks-submit`](link-into-unlistable-directory-blocks-submit.md) | `submit` refused code that linked to a file in a directory of mode 711 |
+| fixed | [`submit-drops-software-below-conda-base`](submit-drops-software-below-conda-base.md) | `submit --software` was dropped in silence for an environment below conda's active base |
+| fixed | [`changed-live-file-shows-as-directory`](changed-live-file-shows-as-directory.md) | In a frozen job, a live file that changed as the launch started was shown as a directory |
+| fixed | [`frozen-code-holds-growing-log`](frozen-code-holds-growing-log.md) | A frozen job that copied its own code was killed for another job's `slurm-N.out` |
+| fixed | [`live-compiled-file-runs-in-frozen-job`](live-compiled-file-runs-in-frozen-job.md) | A `__pycache__` that was left live ran newer code in a frozen job |
+| fixed | [`refused-read-ahead-fails-one-pass`](refused-read-ahead-fails-one-pass.md) | In a job with little RAM, refused read-ahead made one ordered pass use up its fetches |
+| fixed | [`held-threads-refuse-other-jobs`](held-threads-refuse-other-jobs.md) | Under a low `ulimit -u`, a job held so many threads that the user's next jobs were refused |
+| fixed | [`direct-reads-cost-storage-double`](direct-reads-cost-storage-double.md) | Direct reads of 1 MiB over input that outgrows the caches cost storage twice the operations |
+| fixed | [`read-fails-for-neighbours-bytes`](read-fails-for-neighbours-bytes.md) | A read failed because another record in its chunk had no fetch left. (New; seen only in the simulation.) |
+| fixed | [`lost-large-node-fails-one-pass`](lost-large-node-fails-one-pass.md) | After the loss of a node with a large cache, one pass in order gave EIO. (A regression of this round; right 6 of 6.) |
+| fixed | [`lagging-host-writes-pass-for-old`](lagging-host-writes-pass-for-old.md) | What a host with a lagging clock writes passes for old |
+| fixed | [`overlay-read-error-exits-0`](overlay-read-error-exits-0.md) | An error that a rank read through an overlay did not fail the job |
+| fixed | [`peek-cancels-frozen-job`](peek-cancels-frozen-job.md) | A look into a frozen job by `srun --jobid` cancelled it |
+| fixed | [`farm-tasks-each-stat-500-files`](farm-tasks-each-stat-500-files.md) | Each task of a farm had storage asked about 500 files |
+| fixed | [`farm-outage-runs-system-python`](farm-outage-runs-system-python.md) | A step that began during an outage ran the system's Python |
+| fixed | [`farm-task-hangs-on-stalled-storage`](farm-task-hangs-on-stalled-storage.md) | Each step hung while storage stalled, though all that it needed was cached |
+| refused | [`start-snapshot-step-runs-later-install`](start-snapshot-step-runs-later-install.md) | An install made later steps leave their snapshot |
+| fixed | [`farm-fails-after-idle-node-is-down`](farm-fails-after-idle-node-is-down.md) | With one idle node down, a farm failed on healthy nodes after about 1,000 tasks |
+| fixed | [`farm-old-error-makes-cut-cancel-job`](farm-old-error-makes-cut-cancel-job.md) | After one task's error, a brief cut under a later task cancelled the whole job |
+| fixed | [`farm-healed-node-fails-tasks`](farm-healed-node-fails-tasks.md) | After a cut of a minute had healed, tasks on that node still failed |
+| fixed | [`lagging-host-with-automount-not-held`](lagging-host-with-automount-not-held.md) | A lagging host was not held if it mounted its storage on demand |
+| refused | [`start-snapshot-step-mixes-versions`](start-snapshot-step-mixes-versions.md) | After an install, a step ran its snapshot's packages beside the new ones |
+| fixed | [`outage-fails-reads-early`](outage-fails-reads-early.md) | Errors of storage failed a job after 10 s, though the deadline allows 25 |
+| fixed | [`stepping-back-spends-fetches`](stepping-back-spends-fetches.md) | A reader that stepped back cost its chunks a second fetch |
+| fixed | [`crawling-disk-fails-reads`](crawling-disk-fails-reads.md) | A disk that crawled failed reads |
+| fixed | [`bad-file-stops-all-readers`](bad-file-stops-all-readers.md) | With `--readers`, a few bad files stopped all readers |
+| fixed | [`half-hung-readers-fail-reads`](half-hung-readers-fail-reads.md) | Readers on which only some files hung kept getting chunks |
+| fixed | [`requests-cross-new-roots-link`](requests-cross-new-roots-link.md) | If the root node is paused as ranks start, all that they want crosses the new root node's link, and they get `EIO` |
+| fixed | [`cold-crowd-gives-eio`](cold-crowd-gives-eio.md) | A crowd of scattered reads of cold input gets `EIO`, though the root node's link is enough |
+| fixed | [`sparse-file-holds-job-for-its-holes`](sparse-file-holds-job-for-its-holes.md) | A large job waits for every hole of a sparse file |
+| fixed | [`software-below-input-has-no-waves`](software-below-input-has-no-waves.md) | Waves do not see software that lies below `--path`, so ranks get `EIO` |
+| fixed | [`first-wave-runs-alone-for-minutes`](first-wave-runs-alone-for-minutes.md) | A first wave that goes on reading from idle storage keeps all other nodes waiting |
+| fixed | [`advised-deadline-still-holds`](advised-deadline-still-holds.md) | A job that is held for slow reads is advised a `--deadline` with which it is held again |
+| fixed | [`env-link-freezes-part-of-live-project`](env-link-freezes-part-of-live-project.md) | One symlink to a tool froze a subpackage of a live project |
+| fixed | [`linked-module-loses-to-new-package`](linked-module-loses-to-new-package.md) | A frozen linked script imported live code once its module became a package |

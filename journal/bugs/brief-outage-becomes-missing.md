@@ -1,5 +1,5 @@
 # Outages of milliseconds behind a file server leave files "not found" for the rest of the job
-Case: `brief-outage-becomes-missing`. Group: `weak-proof`. Status: open.
+Case: `brief-outage-becomes-missing`. Group: `weak-proof`. Status: limit.
 
 **Found by** an independent tester (a model).
 

@@ -10,7 +10,7 @@ ip link set lo up && mount -t tmpfs -o mode=755 work /mnt && mkdir -m 755 /mnt/{
 export PATH=/usr/bin:/bin:/usr/sbin:/sbin TMPDIR=/mnt/tmp TREECACHE_TMP_DIR=/mnt/tmp HOME=/mnt/home GOMAXPROCS=4; umask 022; install -d -o 65534 -g 65534 home
 user() { setpriv --reuid 65534 --regid 65534 --clear-groups "$@"; }
 mkdir store/d; for i in {0..15}; do head -c 10M /dev/urandom >store/d/$i; done; bindfs -o allow_other store shared || fail bindfs; sleep .5; cd home
-case ${CONTROL:+dd}${HOW:-shutil} in
+case ${CONTROL:+dd}${HOW:-populate} in
 dd*) copy='dd if=$f of=$o bs=1M status=none' ;;
 cp) copy='cp $f $o' ;;
 shutil) copy='python3 -c "import shutil; shutil.copyfile(\"$f\", \"$o\")"' ;;
