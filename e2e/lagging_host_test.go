@@ -23,8 +23,13 @@ func laggingHost(t *testing.T, lag time.Duration) (last *cluster, storage, disk 
 	t.Parallel()
 	storage, disk = t.TempDir(), filesNamed(t, "f")
 	below := mountStandin(t, serveStandin(t, standin.Config{Dir: disk, Age: lag}), "all")
-	shell(t, "/", "bindfs --no-allow-other -o subtype=ceph-fuse "+below+" "+storage)
-	t.Cleanup(func() { shell(t, "/", "fusermount3 -uz "+storage) })
+	server := startProgram(t, "bindfs", "-f", "--no-allow-other", "-o", "subtype=ceph-fuse", below, storage)
+	require.Eventually(t, func() bool { return len(mountsUnder(t, storage)) > 0 }, patience, 10*time.Millisecond)
+	t.Cleanup(func() {
+		shell(t, "/", "fusermount3 -uz "+storage)
+		_ = server.cmd.Process.Kill() // another test's namespace may keep a copy of its mount, and it would then keep the one below busy
+		server.wait(t)
+	})
 	plan, file, _ := planOnLoopback(t, 3)
 	treecache(t, plan...).ok(t)
 	spec, err := job.Load(file)

@@ -50,6 +50,8 @@ type fake struct {
 	keptChunks            int
 	// hang is how much longer each read of the large file takes.
 	hang time.Duration
+	// largeBlocks is how many the large file has.
+	largeBlocks int64
 }
 
 type answer = item.Answer
@@ -247,7 +249,7 @@ func (f *fake) Entry(_ context.Context, req storage.EntryRequest, _ []byte) (ans
 	case "sub":
 		e.ByName = true
 	case "large":
-		e = item.Entry{Mode: syscall.S_IFREG, Size: largeChunks * item.ChunkSize}
+		e = item.Entry{Mode: syscall.S_IFREG, Size: largeChunks * item.ChunkSize, Blocks: f.largeBlocks}
 	case "small":
 		if e = (item.Entry{Mode: syscall.S_IFREG, Size: 1, Inline: req.Inline}); req.Inline {
 			if err := req.Permit(); err != nil {

@@ -55,6 +55,17 @@ func TestAPreloadNeedsNoRoomForHoles(t *testing.T) {
 	}
 }
 
+func TestRanksAreHeldForAHollowFileWithMuchData(t *testing.T) {
+	pack.Compress(answer{Body: zeros}) // as above
+	withRoot(t, nil, func(f *fake) {
+		const data = largeChunks / 20
+		f.holdFor(&f.root.Spec.Paths)
+		f.root.Storage, f.largeBlocks = holes{f, data}, data*item.ChunkSize/512
+		require.NoError(f, f.demand(item.Start))
+		require.True(f, f.Has(item.ChunkOf(large.Path, largeChunks-1)))
+	})
+}
+
 func TestRanksAreNotHeldForEveryHoleOfAHollowFile(t *testing.T) {
 	pack.Compress(answer{Body: zeros}) // as above
 	withRoot(t, nil, func(f *fake) {

@@ -8,6 +8,6 @@ Case: `sparse-file-holds-job-for-its-holes`. Status: fixed.
 
 **Cause.** Holes no longer counted towards filling the caches, and each MiB of them takes a step of the walk.
 
-**Fix.** After 256 MiB of holes, the walk of `--path` leaves a file whose blocks are under a sixteenth of its size. Ranks fetch its data themselves. `--preload` still takes all of it.
+**Fix.** After 256 MiB of holes, the walk of `--path` leaves sparse files, [up to 16 MiB of data in all](hollow-file-ends-hold.md). Ranks fetch its data themselves. `--preload` still takes all of it.
 
 **Test.** `TestRanksAreNotHeldForEveryHoleOfAHollowFile`.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Since 824a0eaf, ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress
 # Run as root. Exit 1: the bug shows. 0: all is right. 2: the set-up failed. CONTROL=1: ranks copy with dd.
-# HOW=populate maps the file first.
+# They map the file first, unless HOW=shutil, which is right now.
 [ "$INSIDE" ] || { INSIDE=1 timeout -k 5 85 unshare --mount --net --pid --fork --kill-child --mount-proc bash "$0" "$@"; code=$?; exit $((code > 2 ? 2 : code)); }
 fail() { echo "SET-UP FAILED: $1"; exit 2; }
 ip link set lo up && mount -t tmpfs -o mode=755 work /mnt && mkdir -m 755 /mnt/{store,shared} && mkdir -m 1777 /mnt/tmp &&
