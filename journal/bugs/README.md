@@ -1287,3 +1287,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`advised-deadline-still-holds`](advised-deadline-still-holds.md) | A job that is held for slow reads is advised a `--deadline` with which it is held again |
 | fixed | [`env-link-freezes-part-of-live-project`](env-link-freezes-part-of-live-project.md) | One symlink to a tool froze a subpackage of a live project |
 | fixed | [`linked-module-loses-to-new-package`](linked-module-loses-to-new-package.md) | A frozen linked script imported live code once its module became a package |
+| fixed | [`hollow-file-ends-hold`](hollow-file-ends-hold.md) | A large job was not held for a sparse file with much data |

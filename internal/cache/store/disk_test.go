@@ -519,6 +519,26 @@ func TestLoadsThatQueueForAWorkingDiskAreNotTakenForAStall(t *testing.T) {
 	})
 }
 
+func TestTheCachesOwnCallsShowProgressOnADiskWithNoCounter(t *testing.T) {
+	for rate, isStalled := range map[int64]bool{2 * leastRate: false, leastRate / 2: true} {
+		withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+			require.Equal(t, 40, f.keep(0, 40))
+			f.put(Transit, 1000, 1100)
+			synctest.Wait()
+			d.latency, d.turn = time.Duration(segmentSize*int64(time.Second)/rate), make(chan struct{}, 1)
+			d.turn <- struct{}{} // the load waits behind others, which end at that rate
+			go func() {
+				for began := time.Now(); time.Since(began) < 2*Patience; time.Sleep(d.latency) {
+					f.disk.progress.calls.Add(1)
+				}
+				<-d.turn
+			}()
+			assert.Equal(t, isStalled, f.Load(t.Context(), idOf(0)) != nil, rate)
+			time.Sleep(3 * Patience)
+		})
+	}
+}
+
 func TestCopiesWaitForADiskThatWritesTheJobsFilesButNotForEver(t *testing.T) {
 	for name, lasts := range map[string]time.Duration{"a checkpoint": 3 * Patience, "no end": time.Hour} {
 		t.Run(name, func(t *testing.T) {
