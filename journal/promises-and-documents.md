@@ -23,7 +23,7 @@ No promise was weakened to fit a bug.
 | D13 | small jobs on storage that reads slowly | Fixed: `unheld-job-overloads-storage`. The known issues keep the three cases that its test of storage misses. |
 | D14 | a swap with a new name; copies above the input | Weak: `swapped-clone-with-new-name-mixes`, `swap-with-marker-before-any-subdirectory`, `copies-above-input-spend-fetches`. |
 | D15 | securing skips directories that cannot be listed | Weak, since nothing can name their files. No row. |
-| D16 | frozen code that runs live | Fixed: `later-program-runs-live-code` is refused. Weak: `program-adds-working-directory`. |
+| D16 | frozen code that runs live | Fixed: `later-program-runs-live-code` is refused. Weak: `program-adds-working-directory`, `deep-linked-code-runs-live`. |
 | D17 | hosts that are down; errors after an outage; Flux's mount | Fixed: `unstartable-host-taken-for-down`, `overloaded-errors-outlast-outage`. Weak: `down-hosts-delay-end` (now for every 512), `flux-script-host-keeps-mount`. |
 | D18 | huge directories; a directory for each sample | Weak: `core-listed-huge-directory-misses-cost`, `directories-never-freed` (narrowed). |
 | D19 | hung reads, Git LFS, a rank's own `srun` | Weak: `hung-name-blocks-output`, `git-fails-in-fresh-lfs-clone`, `rank-srun-private-tmp-finds-no-input`. The 250 hung reads have no row. |
