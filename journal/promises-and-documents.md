@@ -49,7 +49,7 @@ No promise was weakened to fit a bug.
 | Y13 | `--software` or `--in-place` for modules | Mended, in the help and the changelog. |
 | Y14 | the error of an exclusive lock | Mended: the promise is for files, and leads to the page with `EBADF` and directories. |
 | Y15 | misses cost no traffic | Mended: the architecture names huge directories. Weak, as D18. |
-| Y16 | the cap of 16 GiB | Mended in the manual. The help still says "on a shared node" for a job with under half of the CPUs. |
+| Y16 | the cap of 16 GiB | Mended in the manual and the help. |
 | Y17 | the default of `--cache-memory` | Mended, in the help. |
 | Y18 | an upgrade "restarts nothing" | Mended: staff restart the service afterwards. |
 | Y19 | one pass in order | Weak: `input-new-root-leaves-readers-behind`. The page now leads to it. |

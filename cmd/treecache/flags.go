@@ -179,7 +179,7 @@ type sizeFlag int64
 
 // cacheSizeFlag adds --cache-size to c.
 func cacheSizeFlag(c *cobra.Command, size *sizeFlag) {
-	c.Flags().Var(size, "cache-size", "the size of each node's cache, as in 256MiB or 4G (default half of the free disk, up to 16GiB on a shared node)")
+	c.Flags().Var(size, "cache-size", "the size of each node's cache, as in 256MiB or 4G (default half of the free disk, up to 16GiB if the job has under half of the node's CPUs)")
 }
 
 func (s *sizeFlag) Set(text string) error {
