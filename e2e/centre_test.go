@@ -28,6 +28,10 @@ leftovers() {
 	for run in env "on n1" "on n2" "on n3" "on n4"; do
 		$run sh -c 'ls -d /tmp/treecache-* /tmp/treecache[0-9]*/*/ /tmp/job-*/treecache-* /tmp/job-*/treecache[0-9]*/*/ /run/treecache/users/*/*/ /dev/shm/treecache-* 2>/dev/null; grep fuse.treecache /proc/mounts' || true
 	done
+	# One that has exited may not have been reaped yet. It counts if that lasts, or if it had not exited by now.
+	local running=$(pgrep --list-full --exact treecache | grep -v '<defunct>$\| site view$')
+	[ -z "$running" ] || { echo "$running"; return; }
+	timeout 10 sh -c 'while pgrep --runstates Z --exact treecache >/dev/null; do sleep 0.05; done' || true
 	pgrep --list-full --exact treecache | grep -v ' site view$' || true # that one is the machine's
 }
 clean() { [ -z "$(leftovers)" ]; }

@@ -52,3 +52,9 @@ The failures in `relay`, `remember` and `check` came when the runs together fill
 | `testbed/known` | 118 | 0 | 17 | 17 | 0 |
 | `testbed/standin` | 122 | 0 | 37 | 17 | 0 |
 | 47 others | 60178 | 0 | 7530 | 27 or more each | 0 |
+
+## After 97ab80f4
+
+- A test centre's check for leftovers once saw a `treecache` that had exited and was not yet reaped, just after `stop` (load about 150). It now gives only such a process 10 s. One that runs, or stays a zombie, still fails the test.
+- The tests of lagging hosts could not unmount their storage, since other tests' namespaces kept its `bindfs` alive. They now kill that.
+- At a load of 500 to 700, six tests of `internal/cache` under the race detector, and one of `site/listener`, ran out of their real-time limits. They passed at a load of about 100, and were not changed.
