@@ -57,4 +57,5 @@ The failures in `relay`, `remember` and `check` came when the runs together fill
 
 - A test centre's check for leftovers once saw a `treecache` that had exited and was not yet reaped, just after `stop` (load about 150). It now gives only such a process 10 s. One that runs, or stays a zombie, still fails the test.
 - The tests of lagging hosts could not unmount their storage, since other tests' namespaces kept its `bindfs` alive. They now kill that.
+- `TestANewRootForgetsTheHoles...` failed once. Its mock answers a stat from the first file that is open. After a stall the root had closed its own, so the reader rightly saw the swapped one. A pause of 2.5 s showed it every time. The test now keeps the file open.
 - At a load of 500 to 700, six tests of `internal/cache` under the race detector, and one of `site/listener`, ran out of their real-time limits. They passed at a load of about 100, and were not changed.

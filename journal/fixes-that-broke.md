@@ -55,7 +55,7 @@ Three new testers (models) first found 22 bugs in 97ab80f4: 12 in frozen jobs, o
 Freezing what symlinks lead to broke twice more, and ended by deletion: only files that an installer has linked are still frozen.
 No tester has tried aaee7f01, 7ede7a69's change for lagging hosts, or [the bound on sparse files](bugs/hollow-file-ends-hold.md).
 
-**Tests.** The testers read those that were replaced. Two had become weaker, and each has a new test beside it: the climb of a hidden caller's link, and a disk's progress by the cache's own calls. Six tests of the hold's forecasts went with those. The two tests that aaee7f01 changed have had no second reader.
+**Tests.** The testers read those that were replaced. Two had become weaker, and each has a new test beside it: the climb of a hidden caller's link, and a disk's progress by the cache's own calls. Six tests of the hold's forecasts went with those. The two tests that aaee7f01 changed cover less: none now has a package that is installed by symlinks, in place, with no site installation, or a link into conda's `envs`.
 
 ### The promises, at aaee7f01
 

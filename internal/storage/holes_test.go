@@ -84,16 +84,19 @@ func TestANewRootForgetsTheHolesThatItSawAsAReaderDuringASwap(t *testing.T) {
 	for _, sparse := range []string{name, "new/tables/a"} {
 		require.NoError(t, os.Truncate(s.at(sparse), 32*item.ChunkSize))
 	}
-	split := s.start("data").split(name)
-	j := split.root
+	j := s.start("data")
+	first, err := os.Open(j.abs(name)) // this server answers a stat from the first file that is open, and the root closes its own when idle
+	require.NoError(t, err)
+	split := j.split(name)
 	s.write("data/log", "")
 	j.awaitLaterStamps(q)
-	_, err := os.Stat(j.abs(name))
+	_, err = os.Stat(j.abs(name))
 	require.NoError(t, err)
 	s.swapAtNextOpen(q)
 	_, _, err = split.read(0)
 	require.NoError(t, err)
 	require.ErrorIs(t, split.validate(0), ErrUnvalidated)
+	require.NoError(t, first.Close())
 
 	h := split.other.handles.get(j.abs(name), false)
 	h.release()

@@ -529,11 +529,11 @@ func TestTheCachesOwnCallsShowProgressOnADiskWithNoCounter(t *testing.T) {
 			d.turn <- struct{}{} // the load waits behind others, which end at that rate
 			go func() {
 				for began := time.Now(); time.Since(began) < 2*Patience; time.Sleep(d.latency) {
-					f.disk.progress.calls.Add(1)
+					assert.NoError(t, f.disk.do(func([]byte, int64) (int, error) { return 0, nil }, nil, 1, &f.disk.lateReads))
 				}
 				<-d.turn
 			}()
-			assert.Equal(t, isStalled, f.Load(t.Context(), idOf(0)) != nil, rate)
+			assert.Equal(t, isStalled, errors.Is(f.Load(t.Context(), idOf(0)), ErrStalled), rate)
 			time.Sleep(3 * Patience)
 		})
 	}
